@@ -1,5 +1,7 @@
 # Model files that are replaced during the start
 
+The mechanism below has been [replaced by a hash through the engine's descriptors](weight-descriptors.md), with its tests.
+
 Found by a model that read the code. A renamed directory with a new entry below a sticky directory passed the check, so the digest described other weights.
 
 **Cause.** The only evidence was the status change time. A mount sets none, a new entry hides a rename, and a file server's clock can lag.
@@ -21,7 +23,7 @@ The kernel reused the device number, and both images had the same inode numbers.
 The tests are `test_volume_that_reuses_the_device_and_inode_numbers_is_detected` and `test_hub_download_while_files_are_recorded_is_accepted`.
 The same tester found that the two tests with real mounts ran nothing, because their child process had lost its entry point. The parent now requires a line that the scenario's last statement prints.
 
-**Open.** Two images with fixed timestamps can agree in all four values (`test_volume_that_also_has_equal_ctimes_is_detected`, an expected failure with mocked metadata).
+**Left open by it.** Two images with fixed timestamps can agree in all four values (`test_volume_that_also_has_equal_ctimes_is_detected`, an expected failure with mocked metadata).
 A descriptor that stays open until the hash would reserve the device number. That has not been tried: SGLang can attach the back end at any later time, and the volume would be busy until then.
 
 | Rejected | Why |

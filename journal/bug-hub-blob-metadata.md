@@ -1,8 +1,8 @@
 # New metadata of a Hub blob stops an engine's start
 
-Found by an independent tester (a model). **Open.** `chmod -R` on the cache, or another process's `force_download`, stopped SGLang.
+Found by an independent tester (a model). `chmod -R` on the cache, or another process's `force_download`, stopped SGLang.
 
-**Cause.** The [check of the opened files](bug-files-replaced-during-start.md) compares inodes and ctimes, also of immutable blobs. It stays, because it prevents a wrong hit.
+**Cause.** The [check of the opened files](bug-files-replaced-during-start.md) compares inodes and ctimes, also of immutable blobs. It prevented a wrong hit.
 
 | Rejected fix | Why |
 |---|---|
@@ -11,6 +11,6 @@ Found by an independent tester (a model). **Open.** `chmod -R` on the cache, or 
 | Compare the mtime instead of the ctime | A program can write and then restore the mtime, as `rsync --inplace --times` does |
 | Hash each blob when the engine opens it | Each rank would read and hash the whole model once more |
 
-The next start succeeds.
+**Fix.** The adapter [hashes through the engine's descriptors](weight-descriptors.md).
 
-**Test.** `test_hub_blob_with_new_metadata_during_the_load_is_accepted` is the expected failure.
+**Test.** `test_hub_blob_with_new_metadata_during_the_load_is_accepted`.

@@ -4,6 +4,8 @@ import importlib.metadata
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
+from kvfence.adapters.common import get_flag
+
 # python/tests/adapters/test_model_types.py shows for each of these, with the implementation in transformers,
 # that the state of a prefix does not depend on the tokens behind it.
 MODEL_TYPES = frozenset(
@@ -27,6 +29,21 @@ _ACCEPTED_FIELD_VALUES: Mapping[str, Collection[object]] = {
     "use_bidirectional_attention": (None, False),
     "dual_chunk_attention_config": (None,),
 }
+
+
+SERVE_SETTING = "serve_if_refused"
+
+
+class RefusalError(ValueError):
+    """A configuration that is not known to be safe. The message has each cause and its remedy."""
+
+
+def handle_refusal(error: RefusalError, settings: Mapping[str, Any]) -> str:
+    """Return the error to log if `settings` let the engine serve without the cache. Otherwise raise."""
+    if not get_flag(settings, SERVE_SETTING):
+        message = f"{error}. To serve without the cache instead, set {SERVE_SETTING} to true."
+        raise RefusalError(message) from None
+    return f"kvfence is disabled, and the engine serves without it: {error}"
 
 
 class Refusals:
@@ -88,9 +105,9 @@ class Refusals:
         )
 
     def raise_if_any(self) -> None:
-        """Raise `ValueError` with all reasons, if there are any."""
+        """Raise `RefusalError` with all reasons, if there are any."""
         if self._reasons:
-            raise ValueError(
+            raise RefusalError(
                 f"the kvfence {self._adapter_name} adapter refuses this configuration: "
                 + "; ".join(self._reasons)
             )

@@ -4,7 +4,7 @@ import functools
 import hashlib
 import inspect
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 REQUEST_RULES_VERSION = "5"
@@ -38,6 +38,14 @@ class CallCounter:
 def compute_digest(*values: object) -> str:
     """Return a digest of JSON-like `values`, for an identity field. Other objects count as their `str`."""
     return hashlib.sha256(json.dumps(values, default=str).encode()).hexdigest()
+
+
+def get_flag(settings: Mapping[str, Any], name: str) -> bool:
+    """Return the Boolean setting `name`, which is false by default."""
+    value = settings.get(name, False)
+    if not isinstance(value, bool):
+        raise ValueError(f"the kvfence setting {name!r} must be true or false, got {value!r}")
+    return value
 
 
 def find_caller_variable(name: str, class_name: str) -> Any:

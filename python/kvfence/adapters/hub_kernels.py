@@ -12,7 +12,7 @@ from types import MethodType
 from typing import Any
 
 from kvfence.adapters.common import compute_digest
-from kvfence.adapters.weights import hash_chunks
+from kvfence.adapters.weights import hash_chunk_groups
 
 PACKAGE_NAME = "kernels"
 
@@ -57,4 +57,4 @@ def _hash_source(function: Any) -> str:
         for path in sorted(Path(directory).rglob("*"))
         if path.is_file() and "__pycache__" not in path.parts
     ]
-    return hash_chunks(paths or [Path(function.__code__.co_filename)], Path.read_bytes)
+    return hash_chunk_groups([paths or [Path(function.__code__.co_filename)]], Path.read_bytes)[0]

@@ -1,8 +1,4 @@
-"""Records the inode of each file that an engine opens while it loads a model.
-
-A mount or a rename that is undone leaves no reliable trace on a path. The inode of an open descriptor
-identifies what the engine read, whatever happens to the path.
-"""
+"""Passes the descriptor of each file that an engine opens during a load to an observer."""
 
 import builtins
 import functools
@@ -13,55 +9,52 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from types import ModuleType
-from typing import Any, NamedTuple, Self
+from typing import Any, Self
+
+from kvfence.adapters.held_files import get_descriptor_path
 
 # These functions of vLLM and SGLang pass a list of paths to native code.
 _NATIVE_ITERATOR_NAMES = ("fastsafetensors_weights_iterator", "runai_safetensors_weights_iterator")
 
-FileId = tuple[int, int, int, int]
-
-
-class OpenedFile(NamedTuple):
-    """An absolute path, and the `get_file_id` of the file to which it led."""
-
-    path: str
-    file_id: FileId
-
-
-def get_file_id(status: os.stat_result) -> FileId:
-    """Return the device, inode number, ctime and size. Another volume's file can reuse the first two."""
-    return status.st_dev, status.st_ino, status.st_ctime_ns, status.st_size
+Observer = Callable[[str, int, bool], None]
+"""Takes the absolute path, the descriptor, and whether a reader of tensors gets it. It must not raise."""
 
 
 @contextmanager
-def record_opened_files() -> Iterator[set[OpenedFile]]:
-    """Yield a set that collects the files that any thread opens through `open` or a weight loader."""
+def observe_opened_files(observer: Observer) -> Iterator[None]:
+    """Call `observer` for each file that `open` or a weight loader opens, before any read."""
     import safetensors
 
-    opened_files: set[OpenedFile] = set()
     original_open, is_recording = builtins.open, True
+
+    def open_tensor_file(path: Any) -> Any:
+        stream = original_open(path, "rb")
+        if is_recording:
+            observer(os.path.abspath(path), stream.fileno(), True)
+        return stream
 
     @functools.wraps(original_open)
     def open_and_record(file: Any, *arguments: Any, **keywords: Any) -> Any:
         stream = original_open(file, *arguments, **keywords)
         # A module that is imported during the load can keep a reference to this function.
-        # A write-only stream, as in a Hub download, loads nothing and changes the file's id.
+        # A write-only stream, as in a Hub download, loads nothing.
         if is_recording and isinstance(file, str | bytes | os.PathLike) and stream.readable():
-            file_id = get_file_id(os.fstat(stream.fileno()))
-            opened_files.add(OpenedFile(os.path.abspath(os.fsdecode(file)), file_id))
+            observer(os.path.abspath(os.fsdecode(file)), stream.fileno(), False)
         return stream
 
     replacements: list[tuple[str, object, object]] = [
         ("open", original_open, open_and_record),
-        ("safe_open", safetensors.safe_open, _wrap_safe_open(safetensors.safe_open)),
+        ("safe_open", safetensors.safe_open, _wrap_safe_open(safetensors.safe_open, open_tensor_file)),
     ]
     for name in _NATIVE_ITERATOR_NAMES:
         functions = {namespace[name] for namespace in _list_namespaces() if name in namespace}
-        replacements += [(name, function, _wrap_native_iterator(function)) for function in functions]
+        replacements += [
+            (name, function, _wrap_native_iterator(function, open_tensor_file)) for function in functions
+        ]
     try:
         for name, original, wrapper in replacements:
             _replace_global(name, original, wrapper)
-        yield opened_files
+        yield
     finally:
         is_recording = False
         for name, original, wrapper in replacements:
@@ -81,19 +74,14 @@ def _replace_global(name: str, old_value: object, new_value: object) -> None:
             namespace[name] = new_value
 
 
-def _get_descriptor_path(stream: Any) -> str:
-    """Return a path that leads to the inode of `stream` while it is open, regardless of mounts."""
-    return f"/proc/self/fd/{stream.fileno()}"
-
-
-def _wrap_safe_open(safe_open: Callable[..., Any]) -> type:
+def _wrap_safe_open(safe_open: Callable[..., Any], open_file: Callable[[Any], Any]) -> type:
     class SafeOpen:
-        """`safetensors.safe_open` on a file from `open`, because it opens its path in native code."""
+        """`safetensors.safe_open` on a file from `open_file`, because it opens its path in native code."""
 
         def __init__(self, filename: Any, *arguments: Any, **keywords: Any) -> None:
             with ExitStack() as stack:
-                stream = stack.enter_context(open(filename, "rb"))
-                self._reader = safe_open(_get_descriptor_path(stream), *arguments, **keywords)
+                stream = stack.enter_context(open_file(filename))
+                self._reader = safe_open(get_descriptor_path(stream.fileno()), *arguments, **keywords)
                 self._stack = stack.pop_all()
 
         def __enter__(self) -> Self:
@@ -109,7 +97,9 @@ def _wrap_safe_open(safe_open: Callable[..., Any]) -> type:
     return SafeOpen
 
 
-def _wrap_native_iterator(iterate_weights: Callable[..., Iterator[Any]]) -> Callable[..., Iterator[Any]]:
+def _wrap_native_iterator(
+    iterate_weights: Callable[..., Iterator[Any]], open_file: Callable[[Any], Any]
+) -> Callable[..., Iterator[Any]]:
     @functools.wraps(iterate_weights)
     def iterate_linked_weights(
         hf_weights_files: list[str], *arguments: Any, **keywords: Any
@@ -121,7 +111,7 @@ def _wrap_native_iterator(iterate_weights: Callable[..., Iterator[Any]]) -> Call
                 # The ranks sort the paths to divide the files, so each link keeps its file's name.
                 link = Path(link_directory + os.path.abspath(path))
                 link.parent.mkdir(parents=True, exist_ok=True)
-                link.symlink_to(_get_descriptor_path(stack.enter_context(open(path, "rb"))))
+                link.symlink_to(get_descriptor_path(stack.enter_context(open_file(path)).fileno()))
                 links[path] = str(link)
             paths = [links.get(each, each) for each in hf_weights_files]
             yield from iterate_weights(paths, *arguments, **keywords)

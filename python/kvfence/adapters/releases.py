@@ -5,6 +5,8 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
+from kvfence.adapters.common import get_flag
+
 FATAL_SETTING = "fail_on_untested_release"
 VERIFIED_SETTING = "verified_engine_version"
 
@@ -45,9 +47,7 @@ def find_untested_release(requirements: Iterable[Releases], settings: Mapping[st
 
     Raise `ValueError` instead if `settings` make an untested release fatal.
     """
-    is_fatal = settings.get(FATAL_SETTING, False)
-    if not isinstance(is_fatal, bool):
-        raise ValueError(f"the kvfence setting {FATAL_SETTING!r} must be true or false, got {is_fatal!r}")
+    is_fatal = get_flag(settings, FATAL_SETTING)
     mismatches = "; ".join(filter(None, (each.describe_mismatch(settings) for each in requirements)))
     if mismatches and is_fatal:
         raise ValueError(f"kvfence refuses this release, because {FATAL_SETTING} is set: {mismatches}")

@@ -1,4 +1,4 @@
-"""An SGLang plugin that records the model's files before the load: SGLang imports a back end only after it.
+"""An SGLang plugin that holds the files that the load opens: SGLang imports a back end only after it.
 
 SGLang runs it wherever kvfence is installed, so it does not import `kvfence.adapters.sglang`, which changes
 SGLang's internals.
@@ -6,27 +6,32 @@ SGLang's internals.
 
 import logging
 import sys
-from collections.abc import Callable
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from typing import Any
 
-from kvfence.adapters.opened_files import OpenedFile, record_opened_files
-from kvfence.adapters.weight_files import FileStates, read_file_states
+from kvfence.adapters.held_files import UnverifiedWeightsError
+from kvfence.adapters.weight_files import ModelFiles, WeightSource
 
 _logger = logging.getLogger(__name__)
 
 _SCHEDULER_MODULE = "sglang.srt.managers.scheduler"
+_NO_RECORD = (
+    "the SGLang plugin 'kvfence' did not run before the load: it needs kvfence installed with pip, and "
+    "neither SGLANG_PLUGINS nor --use-ray"
+)
 
 
-class WeightSource(NamedTuple):
-    """The arguments of `read_file_states`."""
+@dataclass
+class _Launch:
+    """The files while the scheduler starts, and afterwards the result of `get_supplement_digest`."""
 
-    model: str
-    revision: str | None = None
-    hub_directory: str | None = None
+    files: ModelFiles | None = None
+    supplement_digest: str | UnverifiedWeightsError | None = None
 
 
-_initial_states: dict[WeightSource, FileStates] = {}
-_opened_files: list[set[OpenedFile]] = []
+_launch = _Launch()
 
 
 def register_hooks() -> None:
@@ -40,22 +45,30 @@ def register_hooks() -> None:
 
 
 def _record_load(initialize_scheduler: Callable[..., None], /, *arguments: Any, **keywords: Any) -> None:
-    record_initial_states()
-    with record_opened_files() as opened_files:
-        _opened_files.append(opened_files)
+    with record_launch():
         initialize_scheduler(*arguments, **keywords)
 
 
-def record_initial_states() -> None:
-    """Record the file states of each weight source."""
-    _initial_states.clear()
-    _opened_files.clear()
-    try:
-        states = {source: read_file_states(*source) for source in list_weight_sources()}
-        _initial_states.update(states)
-    except Exception:
-        # The server may not use the back end. If it does, `get_initial_states` raises.
-        _logger.warning("kvfence could not record the model's file states", exc_info=True)
+@contextmanager
+def record_launch() -> Iterator[None]:
+    """Hold the model's files while the scheduler starts, and no longer: their volume would stay busy."""
+    _launch.files = _launch.supplement_digest = None
+    with ExitStack() as stack:
+        try:
+            files = ModelFiles(list_weight_sources())
+            stack.callback(files.close)
+            stack.enter_context(files.record_load())
+            _launch.files = files
+        except Exception:
+            # The server may not use the back end. If it does, the weights are unverified.
+            _logger.warning("kvfence cannot record the model's files", exc_info=True)
+        yield
+        if _launch.files:
+            try:
+                indices = range(1, len(files.sources))
+                _launch.supplement_digest = files.compute_digest(indices=indices) if indices else ""
+            except UnverifiedWeightsError as error:
+                _launch.supplement_digest = error
 
 
 def list_weight_sources() -> list[WeightSource]:
@@ -63,23 +76,25 @@ def list_weight_sources() -> list[WeightSource]:
     from sglang.srt import runtime_context
 
     arguments = runtime_context.get_model()
-    paths = [arguments.quantization_param_path]
-    paths += [adapter.lora_path for adapter in runtime_context.get_lora().lora_paths or ()]
-    model = WeightSource(arguments.model_path, arguments.revision, arguments.download_dir)
-    return [model, *(WeightSource(path) for path in paths if path)]
+    sources = [WeightSource(arguments.model_path, arguments.revision, arguments.download_dir)]
+    if arguments.quantization_param_path:
+        # SGLang reads them only for an FP8 cache.
+        sources.append(WeightSource(arguments.quantization_param_path, is_optional=True))
+    return sources + [WeightSource(each.lora_path) for each in runtime_context.get_lora().lora_paths or ()]
 
 
-def get_initial_states(source: WeightSource) -> FileStates:
-    """Return the file states of `source` from before the load. Raise `ValueError` if there are none."""
-    if source not in _initial_states:
-        raise ValueError(
-            f"the SGLang plugin 'kvfence' did not run before the load of {source.model!r}, so kvfence cannot "
-            "tell which weights were loaded: install kvfence with pip, unset SGLANG_PLUGINS and omit "
-            "--use-ray, or attach the back end to the running server"
-        )
-    return _initial_states[source]
+def get_launch_files() -> ModelFiles:
+    """Return the files that the starting scheduler has opened."""
+    if _launch.files is None:
+        _launch.files = ModelFiles([])
+        _launch.files.close(_NO_RECORD)
+    return _launch.files
 
 
-def get_opened_files() -> list[set[OpenedFile]]:
-    """Return this process's `opened_files` for `compute_files_digest`."""
-    return _opened_files
+def get_supplement_digest() -> str:
+    """Return the digest of the KV scales and the LoRA adapters that the running server loaded at launch."""
+    if len(list_weight_sources()) == 1:
+        return ""
+    if not isinstance(digest := _launch.supplement_digest, str):
+        raise UnverifiedWeightsError(str(digest or _NO_RECORD))
+    return digest

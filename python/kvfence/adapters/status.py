@@ -8,6 +8,8 @@ from typing import Any
 DISABLED_METRIC = "kvfence_adapter_disabled"
 BYPASSES_METRIC = "kvfence_adapter_bypassed_requests_total"
 UNTESTED_RELEASE = "untested_release"
+REFUSED_CONFIGURATION = "refused_configuration"
+UNVERIFIED_WEIGHTS = "unverified_weights"
 WEIGHTS_CHANGED = "weights_changed"
 
 

@@ -1,265 +1,224 @@
-"""The digest of a model's files, with evidence that they did not change between the load and the hash.
+"""The digest of the files from which an engine loaded a model, read through the engine's own descriptors.
 
-The evidence is the status change time (ctime), which every write, rename and link sets and which no
-program can set back. It must precede the start of the load, for each file and along its path. A mount
-sets no ctime and a new entry can hide a rename, so the hashed inodes must also be those of `opened_files`.
+A path only names a file in the digest. No byte is read through it, so a mount, a rename or a download cannot
+make the digest describe other weights.
 """
 
-import json
+import hashlib
 import os
 import re
-import stat
 import sys
-import time
-from collections.abc import Callable, Iterator, Sequence
+import threading
+from collections.abc import Callable, Collection, Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import torch
 
 from kvfence.adapters.common import compute_digest
-from kvfence.adapters.opened_files import FileId, OpenedFile, get_file_id
-from kvfence.adapters.weights import CHUNK_BYTES, hash_chunks
+from kvfence.adapters.held_files import HeldFile, UnverifiedWeightsError, WriteMonitor
+from kvfence.adapters.opened_files import observe_opened_files
+from kvfence.adapters.weights import hash_chunk_groups
 
-_WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".gguf")
-# Engines read quantization parameters and model code from these.
-_DESCRIPTION_SUFFIXES = (".json", ".py")
-# These do not affect the state, and hosts differ in which of them they have downloaded.
+# A file with one of these suffixes counts wherever it is.
+_TENSOR_SUFFIXES = (".safetensors", ".gguf")
+# The caches of compilers also use the others.
+_WEIGHT_SUFFIXES = (*_TENSOR_SUFFIXES, ".bin", ".pt", ".pth")
+# These count even if the load does not open them, because a front end reads them earlier.
+_DESCRIPTION_PATTERN = re.compile(r"(config|params|[^.]*quant.*)\.json|[^.].*\.py")
+# Any other JSON file counts if the load opens it, except for these, which do not affect the state.
 _IGNORED_NAME_PATTERN = re.compile(r"\..*|.*(token|vocab|tekken|chat_template|generation_config).*\.json")
-_HUB_SNAPSHOT_PATTERN = re.compile(r".*/models--[^/]+/snapshots/[0-9a-f]{40}")
-_GGUF_SHARD_PATTERN = re.compile(r"(.*)-(\d+)-of-(\d+)\.gguf")
+# The source index of a file outside all sources.
+_NO_SOURCE = -1
+
+Gather = Callable[[Any], list[Any]]
+"""Takes this rank's value, and returns the values of all ranks."""
 
 
-def get_process_start_time_ns() -> int:
-    """Return the Unix time of this process's start, for engines that load the model after it."""
-    start_ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
-    age_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - start_ticks * 10**9 // os.sysconf("SC_CLK_TCK")
-    return time.time_ns() - age_ns
+class WeightSource(NamedTuple):
+    """`model` is a directory, a file, or a Hub repository at `revision` in the cache `hub_directory`."""
+
+    model: str
+    revision: str | None = None
+    hub_directory: str | None = None
+    # Whether the engine may leave it unread.
+    is_optional: bool = False
 
 
-class FileStates(NamedTuple):
-    """The result of `read_file_states`. Both fields are empty if the model does not exist."""
-
-    # The `get_file_id` of each file of a local model, or the path of a Hub snapshot.
-    files: object
-    # The ctime of each directory and symbolic link on the path of a local model.
-    path_ctimes_ns: dict[Path, int]
-
-
-def read_file_states(model: str, revision: str | None = None, hub_directory: str | None = None) -> FileStates:
-    """Return the present states. The parameters are those of `compute_files_digest`."""
-    try:
-        if not (root := Path(model).absolute()).exists():
-            return FileStates(_find_hub_snapshot(model, revision, hub_directory, start_ns=sys.maxsize), {})
-        statuses = {name: path.stat() for name, path in _list_model_files(root).items()}
-        path_ctimes_ns = {
-            path: path.lstat().st_ctime_ns for path in (*_iterate_path_entries(root), Path("/"))
-        }
-    except (ImportError, OSError, ValueError):
-        return FileStates({}, {})
-    return FileStates(_describe_statuses(statuses), path_ctimes_ns)
+class _FileKey(NamedTuple):
+    source_index: int
+    # Relative to the source. It is empty if the source is a file, and absolute with `_NO_SOURCE`.
+    name: str
+    # Counts the distinct files that the engine has opened under this name.
+    version: int
 
 
-def compute_files_digest(
-    model: str,
-    load_start_time_ns: int,
-    *,
-    revision: str | None = None,
-    hub_directory: str | None = None,
-    initial_states: FileStates | None = None,
-    opened_files: Sequence[set[OpenedFile]] = (),
-    may_be_unused: bool = False,
-) -> str:
-    """Return a digest of the names and all bytes of the files that an engine loaded for `model`.
+class ModelFiles:
+    """Holds the files of `sources` that one process reads. Call `close` after `compute_digest`."""
 
-    `model` is a directory, a file, or a Hub repository that is in the local cache (`hub_directory`) at
-    `revision`. `load_start_time_ns` is a Unix time before the engine's first access to the weights. Raises
-    `ValueError` if a file or its path has changed since then. The digest does not depend on the location.
+    def __init__(self, sources: Sequence[WeightSource]) -> None:
+        self.sources = sources
+        self._monitor = WriteMonitor()
+        self._lock = threading.RLock()
+        self._files: dict[_FileKey, HeldFile] = {}
+        self._loaded_indices: set[int] = set()
+        self._error: Exception | None = None
+        # By path: the indices of the sources that it has stood for.
+        self._roots: dict[str, set[int]] = {}
+        self._add_roots("")
 
-    `initial_states` is a result of `read_file_states` from before the load. It needs no clock, and also
-    reveals a mount over the path and each renamed directory.
+    def record_load(self) -> AbstractContextManager[None]:
+        """Return the context in which the engine must load the model."""
+        return observe_opened_files(self._observe_file)
 
-    `opened_files` has a result of `record_opened_files` for each process that loaded this copy of the model.
-    Each must include one of its weight files, unless `may_be_unused`.
-    """
-    root = Path(model).absolute()
-    if not root.exists():
-        root = _find_hub_snapshot(model, revision, hub_directory, load_start_time_ns)
-        # The engine downloads a snapshot that is not in the cache.
-        if initial_states and not initial_states.files:
-            initial_states = None
-    initial_ctimes_ns = initial_states.path_ctimes_ns if initial_states else {}
-    files = _list_model_files(root)
-    statuses = {name: path.stat() for name, path in files.items()}
-    sizes = {name: status.st_size for name, status in statuses.items()}
-    hashed_files = {name: OpenedFile(str(path), get_file_id(statuses[name])) for name, path in files.items()}
-    chunks = [
-        (hashed_files[name], offset) for name, size in sizes.items() for offset in range(0, size, CHUNK_BYTES)
-    ]
-    content_digest = hash_chunks(chunks, _read_chunk)
-    # Checked last, so that the evidence also covers the time of hashing.
-    if _HUB_SNAPSHOT_PATTERN.fullmatch(str(root)):
-        # The engine may itself have downloaded a commit's files. The Hub client links each to an immutable
-        # blob, so only files that another program put there can have changed.
-        changeable_paths = [path for path in files.values() if not path.is_symlink()]
-    else:
-        changeable_paths = list(files.values())
-        # This also detects a file that was loaded and then removed.
-        _require_unchanged(root, not _has_new_ctime(root.resolve(), load_start_time_ns, initial_ctimes_ns))
-    for path in changeable_paths:
-        _check_path(path, load_start_time_ns, initial_ctimes_ns)
-    if initial_states is not None:
-        _require_unchanged(root, initial_states.files in (root, _describe_statuses(statuses)))
-        _require_unchanged(
-            root, initial_states.files == read_file_states(model, revision, hub_directory).files
-        )
-    selections = {_check_opened_files(root, hashed_files, each.copy()) for each in opened_files}
-    if () in selections and not may_be_unused:
-        raise ValueError(
-            f"the engine opened no weight file of {root}, so kvfence cannot tell which weights were loaded: "
-            "restart the engine with the default load format"
-        )
-    # An engine selects files from a listing of the directory, which a mount can also change.
-    selections -= {(), tuple(filter(_is_weight_name, files))}
-    return compute_digest(sizes, content_digest, *sorted(selections))
+    def open_present_files(self) -> None:
+        """Hold all weight files of the sources. It replaces `record_load` where no engine loads them."""
+        for source in self.sources:
+            if not (root := Path(source.model)).exists():
+                from huggingface_hub import snapshot_download
 
+                options: dict[str, Any] = {"revision": source.revision, "cache_dir": source.hub_directory}
+                root = Path(snapshot_download(source.model, local_files_only=True, **options))
+            for path in root.iterdir() if root.is_dir() else [root]:
+                if path == root or path.name.endswith(_WEIGHT_SUFFIXES):
+                    with path.open("rb") as stream:
+                        self._observe_file(os.path.abspath(path), stream.fileno(), True)
 
-def _check_opened_files(
-    root: Path, hashed_files: dict[str, OpenedFile], opened_files: set[OpenedFile]
-) -> tuple[str, ...]:
-    """Return the names of the opened weight files. Raise `ValueError` if a model file was not hashed."""
-    # An engine may resolve symbolic links first.
-    aliases = {name: _list_aliases(each.path) for name, each in hashed_files.items()}
-    expected_ids = {path: hashed_files[name].file_id for name, paths in aliases.items() for path in paths}
-    directories = _list_aliases(str(root))
-    for path, file_id in opened_files:
+    def compute_digest(
+        self, gather: Gather = lambda value: [value], rank: int = 0, indices: Collection[int] | None = None
+    ) -> str:
+        """Return a digest of the names and bytes of the files of all ranks, but not of their location.
+
+        All ranks must call this. One of them reads each file, and all raise `UnverifiedWeightsError` if one
+        cannot prove that it loaded those bytes. `indices` selects some of the sources.
+        """
+        selection = {_NO_SOURCE, *range(len(self.sources))} if indices is None else indices
+        with self._lock:
+            files = {key: file for key, file in self._files.items() if key.source_index in selection}
+        ids_by_rank = _run_on_ranks(gather, lambda: self._list_file_ids(files, selection))
+        own_ids = ids_by_rank[rank]
+        earlier_ids = {each for ids in ids_by_rank[:rank] for each in ids.values()}
+        own_files = {own_ids[key]: file for key, file in files.items() if own_ids[key] not in earlier_ids}
+        results = _run_on_ranks(gather, lambda: _hash_files(own_files))
+        digests_by_id = {file_id: digest for result in results for file_id, digest in result.items()}
+        digests = {key: digests_by_id[own_ids[key]] for key in files}
+        # Each rank's proof covers the time from its own `open` to the end of every rank's hash.
+        return compute_digest(_run_on_ranks(gather, lambda: _combine_digests(files, digests)))
+
+    def close(self, cause: str = "the model's files are no longer open") -> None:
+        """Release the files. A later `compute_digest` raises with `cause`, on all ranks."""
+        with self._lock:
+            self._error = UnverifiedWeightsError(cause)
+            for file in self._files.values():
+                file.close()
+            self._monitor.close()
+
+    def _observe_file(self, path: str, descriptor: int, has_tensors: bool) -> None:
+        with self._lock:
+            try:
+                if self._error is None:
+                    self._add_file(path, descriptor, has_tensors or path.endswith(_TENSOR_SUFFIXES))
+            except Exception as error:
+                # The load must continue.
+                self._error = error
+
+    def _add_file(self, path: str, descriptor: int, has_tensors: bool) -> None:
         directory, name = os.path.split(path)
-        if path in expected_ids or (directory in directories and _is_model_file_name(name)):
-            _require_unchanged(Path(path), file_id == expected_ids.get(path))
-    opened_paths = {each.path for each in opened_files}
-    return tuple(name for name, paths in aliases.items() if _is_weight_name(name) and paths & opened_paths)
+        if has_tensors or name.endswith(_WEIGHT_SUFFIXES) or path in self._roots:
+            self._add_roots(path)
+            roots = [each for each in (path, *map(str, Path(path).parents)) if each in self._roots]
+            if roots:
+                self._hold_weights(roots[0], path, descriptor)
+            elif has_tensors:
+                self._hold_file(_NO_SOURCE, path, path, descriptor)
+        elif name.endswith(".json") and not _IGNORED_NAME_PATTERN.fullmatch(name):
+            self._add_roots(path)
+            for index in self._roots.get(directory, ()):
+                self._hold_file(index, name, path, descriptor)
+
+    def _add_roots(self, path: str) -> None:
+        """An engine may resolve symbolic links first, and selects a Hub repository's snapshot by itself."""
+        for index, source in enumerate(self.sources):
+            repository = re.escape(f"models--{source.model.replace('/', '--')}")
+            snapshots = re.findall(f"^.*/{repository}/snapshots/[^/]+", path)
+            for root in (os.path.abspath(source.model), os.path.realpath(source.model), *snapshots):
+                self._roots.setdefault(root, set()).add(index)
+
+    def _hold_weights(self, root: str, path: str, descriptor: int) -> None:
+        for index in list(self._roots[root]):
+            self._hold_file(index, path.removeprefix(root).lstrip("/"), path, descriptor)
+            is_first_file = index not in self._loaded_indices
+            self._loaded_indices.add(index)
+            if is_first_file and path != root:
+                for each in Path(root).iterdir():
+                    if _DESCRIPTION_PATTERN.fullmatch(each.name) and each.is_file():
+                        with os.fdopen(os.open(each, os.O_RDONLY), "rb") as stream:
+                            self._hold_file(index, each.name, str(each), stream.fileno())
+
+    def _hold_file(self, source_index: int, name: str, path: str, descriptor: int) -> None:
+        key, file = _FileKey(source_index, name, 0), HeldFile(path, descriptor, self._monitor)
+        while key in self._files and not self._files[key].is_same_file(file):
+            key = key._replace(version=key.version + 1)
+        if self._files.setdefault(key, file) is not file:
+            file.close()
+
+    def _list_file_ids(
+        self, files: dict[_FileKey, HeldFile], indices: Collection[int]
+    ) -> dict[_FileKey, Any]:
+        if self._error:
+            raise UnverifiedWeightsError(str(self._error))
+        for index, source in enumerate(self.sources):
+            if index in indices and index not in self._loaded_indices and not source.is_optional:
+                raise UnverifiedWeightsError(
+                    f"the engine opened no weight file of {source.model!r} in a directory or in the Hub cache"
+                )
+        return {key: (key, file.get_global_id()) for key, file in files.items()}
 
 
-def _list_aliases(path: str) -> set[str]:
-    directory, name = os.path.split(path)
-    return {os.path.abspath(path), os.path.join(os.path.realpath(directory), name), os.path.realpath(path)}
+def gather_from_group(value: Any, group: Any) -> list[Any]:
+    """Return the `value` of each rank in `group`, a `GroupCoordinator` of vLLM or SGLang."""
+    values = [value] * group.world_size
+    if group.world_size > 1:
+        torch.distributed.all_gather_object(values, value, group=group.cpu_group)
+    return values
 
 
-def _is_weight_name(name: str) -> bool:
-    """`name` is a key of `_list_model_files`, which has no suffix unless the model is a directory."""
-    return not name.endswith(_DESCRIPTION_SUFFIXES)
+def _run_on_ranks(gather: Gather, compute_value: Callable[[], Any]) -> list[Any]:
+    """Return each rank's value. A rank that fails still reaches the collective, and then all raise."""
+    try:
+        result = compute_value()
+    except (OSError, UnverifiedWeightsError) as error:
+        result = UnverifiedWeightsError(str(error))
+    results = gather(result)
+    for each in results:
+        if isinstance(each, UnverifiedWeightsError):
+            raise each
+    return results
 
 
-def _is_model_file_name(name: str) -> bool:
-    has_suffix = name.endswith(_WEIGHT_SUFFIXES + _DESCRIPTION_SUFFIXES)
-    return has_suffix and not _IGNORED_NAME_PATTERN.fullmatch(name)
+def _hash_files(files: dict[Any, HeldFile]) -> dict[Any, str]:
+    chunk_groups = [file.list_chunks() for file in files.values()]
+    digests = hash_chunk_groups(chunk_groups, lambda chunk: HeldFile.read_chunk(*chunk))
+    return dict(zip(files, digests, strict=True))
 
 
-def _describe_statuses(statuses: dict[str, os.stat_result]) -> dict[str, FileId]:
-    return {name: get_file_id(each) for name, each in statuses.items()}
+def _combine_digests(files: dict[_FileKey, HeldFile], digests: dict[_FileKey, str]) -> str:
+    entries = []
+    for key, file in files.items():
+        file.require_unwritten()
+        if digests[key] != digests[key._replace(version=0)]:
+            raise UnverifiedWeightsError(f"the engine opened {file.path} twice, with different contents")
+        if key.version == 0:
+            name = os.path.basename(key.name) if key.source_index == _NO_SOURCE else key.name
+            entries.append((key.source_index, name, digests[key]))
+    return compute_digest(sorted(entries), _hash_imported_model_code())
 
 
-def _find_hub_snapshot(name: str, revision: str | None, hub_directory: str | None, start_ns: int) -> Path:
-    from huggingface_hub import constants
-
-    if os.environ.get("VLLM_USE_MODELSCOPE", "").strip().lower() in ("1", "true"):
-        raise ValueError(
-            f"kvfence cannot hash the weights of {name!r}: with VLLM_USE_MODELSCOPE they do not come from "
-            "the Hub cache; load the model from a local directory"
-        )
-    repository = Path(hub_directory or constants.HF_HUB_CACHE, f"models--{name.replace('/', '--')}")
-    commit = revision or "main"
-    if (reference := repository.absolute() / "refs" / commit).is_file():
-        commit = reference.read_text().strip()
-        # With only one commit in the cache, the engine cannot have loaded another.
-        if len(list(repository.glob("snapshots/*"))) > 1:
-            _check_path(reference, start_ns, {})
-    if not (snapshot := repository.absolute() / "snapshots" / commit).is_dir():
-        raise ValueError(
-            f"kvfence cannot hash the weights of {name!r}: neither that path nor {snapshot} exists; "
-            "load the model from a local directory or from the Hub"
-        )
-    return snapshot
-
-
-def _list_model_files(root: Path) -> dict[str, Path]:
-    return _list_files(root) if root.is_dir() else _list_shards(root)
-
-
-def _list_files(directory: Path) -> dict[str, Path]:
-    names = {path.name for path in directory.iterdir() if _is_model_file_name(path.name) and path.is_file()}
-    # An index may name files in subdirectories.
-    for index_path in directory.glob("*.index.json"):
-        indexed_names = set(json.loads(index_path.read_bytes()).get("weight_map", {}).values())
-        names.update(name for name in indexed_names if (directory / name).is_file())
-    if not any(name.endswith(_WEIGHT_SUFFIXES) for name in names):
-        raise ValueError(
-            f"kvfence cannot hash the weights: {directory} has no file that ends in one of "
-            f"{_WEIGHT_SUFFIXES}; load the model from such files"
-        )
-    return {name: directory / name for name in sorted(names)}
-
-
-def _list_shards(path: Path) -> dict[str, Path]:
-    """An engine that is given one file of a split GGUF model loads all of them."""
-    if not (match := _GGUF_SHARD_PATTERN.fullmatch(path.name)):
-        return {"": path}
-    stem, own_number, count = match.groups()
-    numbers = [str(index + 1).zfill(len(own_number)) for index in range(int(count))]
-    return {number: path.with_name(f"{stem}-{number}-of-{count}.gguf") for number in numbers}
-
-
-def _read_chunk(chunk: tuple[OpenedFile, int]) -> bytes:
-    (path, file_id), offset = chunk
-    # `record_opened_files` ignores a descriptor, so this does not count as a read by the engine.
-    with open(os.open(path, os.O_RDONLY), "rb") as file:
-        _require_unchanged(Path(path), get_file_id(os.fstat(file.fileno())) == file_id)
-        file.seek(offset)
-        return file.read(CHUNK_BYTES)
-
-
-def _has_new_ctime(path: Path, start_ns: int, initial_ctimes_ns: dict[Path, int]) -> bool:
-    """The comparison with `initial_ctimes_ns` also holds if a file server's clock lags."""
-    ctime_ns = path.lstat().st_ctime_ns
-    return ctime_ns >= start_ns or ctime_ns != initial_ctimes_ns.get(path, ctime_ns)
-
-
-def _check_path(path: Path, start_ns: int, initial_ctimes_ns: dict[Path, int]) -> None:
-    def has_new_ctime(entry: Path) -> bool:
-        return _has_new_ctime(entry, start_ns, initial_ctimes_ns)
-
-    # On overlayfs, a file can have another device than its directory.
-    device = path.resolve().parent.stat().st_dev
-    for entry in _iterate_path_entries(path):
-        status = entry.lstat()
-        if has_new_ctime(entry):
-            _require_unchanged(
-                entry, stat.S_ISDIR(status.st_mode) and not _may_be_renamed(entry, device, has_new_ctime)
-            )
-
-
-def _may_be_renamed(directory: Path, device: int, has_new_ctime: Callable[[Path], bool]) -> bool:
-    """Tell a rename from a new entry: both set the ctime of `directory`. The model is on `device`."""
-    status, parent_status = directory.stat(), directory.parent.stat()
-    # A rename also sets the ctime of the new parent. A mount point cannot be renamed.
-    if not has_new_ctime(directory.parent) or parent_status.st_dev != status.st_dev:
-        return False
-    # A new entry sets both times, and hides an earlier rename. That is accepted only where parents change at
-    # every start: in a shared temporary directory, and in a container's home above the model's volume.
-    if parent_status.st_mode & stat.S_ISVTX or status.st_dev != device:
-        return status.st_ctime_ns != status.st_mtime_ns
-    return True
-
-
-def _iterate_path_entries(path: Path) -> Iterator[Path]:
-    """Yield each directory, symbolic link and file that the resolution of the absolute `path` visits."""
-    for entry in (path, *path.parents[:-1]):
-        yield entry.parent.resolve() / entry.name
-        if entry.is_symlink():
-            yield from _iterate_path_entries(entry.parent.resolve() / entry.readlink())
-
-
-def _require_unchanged(path: Path, is_unchanged: bool) -> None:
-    if not is_unchanged:
-        raise ValueError(
-            f"{path} changed after the engine started to load the model, so kvfence cannot tell which "
-            "weights were loaded: restart the engine, and let nothing write to that path during its start"
-        )
+def _hash_imported_model_code() -> list[str]:
+    """transformers imports a model's code before the load, from a copy that is named by its content."""
+    modules = [each for name, each in sys.modules.copy().items() if name.startswith("transformers_modules.")]
+    paths = [Path(each.__file__) for each in modules if each.__file__]
+    return sorted(
+        {hashlib.sha256(each.read_bytes()).hexdigest() for each in paths if "token" not in each.name}
+    )

@@ -8,7 +8,7 @@ import hashlib
 import logging
 import os
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -27,8 +27,8 @@ _SAMPLE_RUN_COUNT, _SAMPLE_RUN_BYTES = 16, 256
 _SUM_COUNT = 4093
 
 
-def hash_chunks(chunks: Iterable[_Chunk], read_chunk: Callable[[_Chunk], Any]) -> str:
-    """Return the SHA-256 of the SHA-256 of each `read_chunk(chunk)`, computed on all available cores."""
+def hash_chunk_groups(groups: Sequence[Sequence[_Chunk]], read_chunk: Callable[[_Chunk], Any]) -> list[str]:
+    """Return for each group the SHA-256 of the SHA-256 of each `read_chunk(chunk)`, using all cores."""
 
     def hash_chunk(chunk: _Chunk) -> tuple[bytes, int]:
         data = read_chunk(chunk)
@@ -36,10 +36,10 @@ def hash_chunks(chunks: Iterable[_Chunk], read_chunk: Callable[[_Chunk], Any]) -
 
     start_time = time.monotonic()
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT), "kvfence-hash") as executor:
-        results = list(executor.map(hash_chunk, chunks))
-    byte_count = sum(length for _, length in results)
+        results = [list(each) for each in [executor.map(hash_chunk, chunks) for chunks in groups]]
+    byte_count = sum(length for group in results for _, length in group)
     _logger.info("kvfence hashed %d bytes of weights in %.2f s", byte_count, time.monotonic() - start_time)
-    return hashlib.sha256(b"".join(digest for digest, _ in results)).hexdigest()
+    return [hashlib.sha256(b"".join(digest for digest, _ in group)).hexdigest() for group in results]
 
 
 def compute_weights_digest(model: Any) -> str:
@@ -69,7 +69,7 @@ def compute_weights_digest(model: Any) -> str:
             (name, first_names[id(each)]) for name, each in model.named_parameters(remove_duplicate=False)
         ),
         [(name, tensor.dtype, tensor.shape, tensor.stride()) for name, tensor in tensors.items()],
-        hash_chunks(chunks, lambda chunk: view_bytes(chunk.cpu())),
+        *hash_chunk_groups([chunks], lambda chunk: view_bytes(chunk.cpu())),
     )
 
 

@@ -28,7 +28,7 @@ import kvfence
 from kvfence import standin
 from kvfence.adapters.sglang.weights import count_weight_updates
 from kvfence.adapters.transformers import PrefixCache
-from kvfence.adapters.weight_files import compute_files_digest
+from kvfence.adapters.weight_files import ModelFiles, WeightSource
 from kvfence.adapters.weights import compute_weights_digest
 from kvfence.testing import LocalCluster
 
@@ -36,6 +36,13 @@ SEGMENT_IDS = itertools.count()
 WARMUP_ROUND_COUNT = 2
 # By MiB in a block: the head count, head width and layer count. The second is Llama-3-8B.
 SHAPES = {2: (1, 64, 32), 32: (8, 128, 32)}
+
+
+def hash_present_files(directory):
+    files = ModelFiles([WeightSource(directory)])
+    files.open_present_files()
+    files.compute_digest()
+    files.close()
 
 
 def generate_prompt(block_count: int) -> list[int]:
@@ -96,7 +103,7 @@ def measure_identity(arguments: argparse.Namespace) -> None:
         torch.save(model.state_dict(), Path(directory, "model.pt"))
         for name, call in {
             "parameters": lambda: compute_weights_digest(model),
-            "files in the page cache": lambda: compute_files_digest(directory, time.time_ns()),
+            "files in the page cache": lambda: hash_present_files(directory),
         }.items():
             seconds = time_call(call)
             rate = byte_count / statistics.median(seconds) / 1e9

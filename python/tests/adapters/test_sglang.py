@@ -1,7 +1,6 @@
 """The identity and the refusals of the SGLang back end."""
 
 import json
-import time
 from array import array
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -39,7 +38,7 @@ from sglang_driver import (
 
 from kvfence.adapters.sglang import weights
 from kvfence.adapters.sglang.server import check_server, describe_server
-from kvfence.adapters.sglang_plugin import record_initial_states
+from kvfence.adapters.sglang_plugin import record_launch
 
 
 @pytest.mark.parametrize("is_mla", [False, True])
@@ -310,38 +309,28 @@ class Scheduler:
 
 @contextmanager
 def start_scheduler_process(server: Server) -> Iterator[None]:
-    start_time_ns = time.time_ns()
-    time.sleep(0.02)  # File timestamps lag by up to a kernel tick.
+    group = mock.Mock(world_size=1, rank_in_group=0)
     with (
         configure_server(server),
         mock.patch.object(runtime_context, "publish_role", return_value="scheduler"),
-        mock.patch.object(weights, "get_process_start_time_ns", return_value=start_time_ns),
         mock.patch.object(communication_op, "_control_request_groups", list),
-        mock.patch.object(parallel_state, "get_world_group", return_value=mock.Mock(world_size=1)),
+        mock.patch.object(parallel_state, "get_world_group", return_value=group),
     ):
-        record_initial_states()
         yield
-
-
-def test_files_that_change_between_load_and_attach_are_refused(server: Server) -> None:
-    with start_scheduler_process(server):
-        Scheduler(is_initializing=True).compute_digest()
-        with pytest.raises(ValueError, match="through SGLang's scheduler"):
-            weights.compute_server_weights_digest()
-        (server.model_directory / "model.safetensors").write_bytes(b"new")
-        with pytest.raises(ValueError, match="changed after the engine started"):
-            Scheduler(is_initializing=True).compute_digest()
 
 
 def test_launch_digest_covers_the_files_of_other_hosts(server: Server) -> None:
     def compute_digest(other_digest: str) -> str:
-        def gather_digests(digests: list[str], digest: str, group: Any) -> None:
-            digests[:] = other_digest, digest
+        def gather_values(values: list[Any], value: Any, group: Any) -> None:
+            values[:] = value, other_digest if isinstance(value, str) else {}
 
-        with mock.patch.object(torch.distributed, "all_gather_object", gather_digests):
+        with mock.patch.object(torch.distributed, "all_gather_object", gather_values):
             return Scheduler(is_initializing=True).compute_digest()
 
-    with start_scheduler_process(server):
+    with start_scheduler_process(server), record_launch():
+        (server.model_directory / "model.safetensors").read_bytes()
+        with pytest.raises(ValueError, match="through SGLang's scheduler"):
+            weights.compute_server_weights_digest()
         parallel_state.get_world_group().world_size = 2
         assert compute_digest("old") == compute_digest("old") != compute_digest("new")
 

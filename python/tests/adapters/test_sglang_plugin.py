@@ -1,33 +1,23 @@
-"""Changes of SGLang's files during the start that no ctime reveals, as with a mount or a lagging clock."""
+"""Changes of SGLang's files during the start, and the servers that start without the cache."""
 
+import logging
 import sys
 import tomllib
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
-from test_sglang import LoRARef, Scheduler, start_scheduler_process, weights
+from test_sglang import LoRARef, Scheduler, start_scheduler_process
 
 # isort: split
+from engine_releases import get_metric
 from sglang.srt import plugins
-from sglang_driver import Server, create_server, provide_server, start_controller  # noqa: F401
+from sglang_driver import Server, create_server, provide_server, read_pages, start_controller, write_pages  # noqa: F401
 
 from kvfence.adapters import sglang_plugin
-
-CHANGED_MESSAGE = "changed after the engine started"
-
-
-@contextmanager
-def start_with_lagging_ctimes(server: Server) -> Iterator[Scheduler]:
-    with (
-        start_scheduler_process(server),
-        mock.patch.object(weights, "get_process_start_time_ns", return_value=sys.maxsize),
-    ):
-        yield Scheduler(is_initializing=True)
+from kvfence.adapters.held_files import UnverifiedWeightsError
 
 
 def swap_directories(first: Path, second: Path) -> None:
@@ -44,83 +34,91 @@ def directories(tmp_path: Path) -> tuple[Path, Path]:
     return tmp_path / "current", tmp_path / "next"
 
 
-@pytest.mark.parametrize("argument", ["model_path", "quantization_param_path", "lora_paths"])
-def test_directory_replaced_during_the_load_is_refused(server, directories, argument):
-    path = str(directories[0])
-    values = {
-        "model_path": path,
-        "quantization_param_path": f"{path}/config.json",
-        "lora_paths": [LoRARef(lora_name="name", lora_path=path)],
-    }
-    with start_with_lagging_ctimes(replace(server, arguments={argument: values[argument]})) as process:
-        process.compute_digest()
-        swap_directories(*directories)
-        with pytest.raises(ValueError, match=CHANGED_MESSAGE):
-            process.compute_digest()
+def read_weights(path: Path) -> None:
+    (path / "model.safetensors" if path.is_dir() else path).read_bytes()
 
 
-def test_directory_replaced_and_restored_during_the_load_is_refused(server, directories):
-    with start_with_lagging_ctimes(replace(server, model_directory=directories[0])) as process:
-        swap_directories(*directories)
-        assert (directories[0] / "model.safetensors").read_text() == "next"
-        swap_directories(*directories)
-        with pytest.raises(ValueError, match=CHANGED_MESSAGE):
-            process.compute_digest()
+def launch_server(server: Server, load_files: Callable[[], object]) -> tuple[str, str]:
+    """Return the digest for a back end at launch, and the part that a later attach takes from files."""
+    with start_scheduler_process(server):
+        with sglang_plugin.record_launch():
+            load_files()
+            digest = Scheduler(is_initializing=True).compute_digest()
+        return digest, sglang_plugin.get_supplement_digest()
 
 
 @pytest.mark.parametrize("argument", ["model_path", "quantization_param_path", "lora_paths"])
-def test_undone_rename_that_a_new_entry_hides_is_refused(server, tmp_path, monkeypatch, argument):
-    live, other = tmp_path / "sticky/live", tmp_path / "sticky/next"
-    for directory in (live, other):
-        directory.mkdir(parents=True)
-        create_server(directory / "model", {})
-    live.parent.chmod(0o1777)
-    path = live / "model/model.safetensors"
-    values = {
-        "model_path": str(path.parent),
-        "quantization_param_path": str(path),
-        "lora_paths": [LoRARef(lora_name="name", lora_path=str(path.parent))],
-    }
+def test_digest_describes_the_files_that_were_in_place_during_the_load(server, directories, argument):
+    path = directories[0] / "model.safetensors" if argument == "quantization_param_path" else directories[0]
+    value = [LoRARef(lora_name="name", lora_path=str(path))] if argument == "lora_paths" else str(path)
 
-    def load_other_files(_):
-        (server.model_directory / "model.safetensors").read_bytes()
-        swap_directories(live, other)
-        path.read_bytes()
-        swap_directories(live, other)
-        (live / "READY").touch()
+    def launch_with_swaps(is_swapped_before: bool, is_swapped_after: bool) -> tuple[str, str]:
+        def load_files() -> None:
+            if argument != "model_path":
+                read_weights(server.model_directory)
+            if is_swapped_before:
+                swap_directories(*directories)
+            read_weights(path)
+            if is_swapped_after:
+                swap_directories(*directories)
 
-    scheduler = SimpleNamespace(Scheduler=type("Scheduler", (), {"__init__": load_other_files}))
-    monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler", scheduler)
-    with start_with_lagging_ctimes(replace(server, arguments={argument: values[argument]})) as process:
-        sglang_plugin.register_hooks()
-        plugins.HookRegistry.apply_hooks()
-        plugins.HookRegistry.reset()
-        scheduler.Scheduler()
-        with pytest.raises(ValueError, match=CHANGED_MESSAGE):
-            process.compute_digest()
+        return launch_server(replace(server, arguments={argument: value}), load_files)
+
+    current_digests = launch_with_swaps(False, False)
+    next_digests = launch_with_swaps(True, True)
+    assert launch_with_swaps(False, True) == current_digests
+    assert launch_with_swaps(False, False) == next_digests
+    assert next_digests[0] != current_digests[0]
+    assert (next_digests[1] != current_digests[1]) == (argument != "model_path")
 
 
-def test_hub_download_is_accepted_and_a_changed_commit_is_refused(server, tmp_path):
-    repository = tmp_path / "models--owner--model"
-    for name in ("refs", "snapshots"):
-        (repository / name).mkdir(parents=True)
-
-    def download_commit(commit: str) -> None:
-        create_server(repository / "snapshots" / commit, {})
-        (repository / "refs/main").write_text(commit)
-
+def test_digest_describes_the_loaded_commit(server, directories, tmp_path):
+    (snapshots := tmp_path / "models--owner--model/snapshots").mkdir(parents=True)
     server = replace(server, arguments={"model_path": "owner/model", "download_dir": str(tmp_path)})
-    with start_with_lagging_ctimes(server) as process:
-        download_commit("a" * 40)
-        expected_digest = process.compute_digest()
-    with start_with_lagging_ctimes(server) as process:
-        assert process.compute_digest() == expected_digest
-        download_commit("b" * 40)
-        with pytest.raises(ValueError, match=CHANGED_MESSAGE):
-            process.compute_digest()
+    old, new = (each.rename(snapshots / (name * 40)) for each, name in zip(directories, "ab", strict=True))
+    digests = [launch_server(server, lambda each=each: read_weights(each)) for each in (old, old, new)]
+    assert digests[0] == digests[1] != digests[2]
 
 
-def test_launch_requires_the_entry_point_of_the_package(server, directories, tmp_path, monkeypatch):
+def test_server_with_overwritten_weights_serves_without_the_cache(server):
+    # The back end looks for the scheduler among its callers.
+    self = Scheduler(is_initializing=True)  # noqa: F841
+    for is_overwritten in (False, True):
+        with start_scheduler_process(server), sglang_plugin.record_launch():
+            read_weights(server.model_directory)
+            if is_overwritten:
+                (server.model_directory / "model.safetensors").write_bytes(b"weights")
+            with start_controller(server) as controller:
+                assert get_metric("sglang", "unverified_weights") == is_overwritten
+                assert bool(write_pages(controller)) == bool(read_pages(controller)) != is_overwritten
+
+
+def test_refused_server_serves_without_the_cache_only_on_request(server):
+    server = replace(server, arguments={"enable_mis": True})
+    with (
+        pytest.raises(ValueError, match=r"enable_mis is True.*set serve_if_refused"),
+        start_controller(server),
+    ):
+        pass
+    server.settings["serve_if_refused"] = True
+    with start_controller(server) as controller:
+        assert get_metric("sglang", "refused_configuration") == 1
+        write_pages(controller)
+        assert read_pages(controller) == []
+    assert get_metric("sglang", "refused_configuration") == 0
+
+
+def test_only_an_unknown_variable_separates_servers_and_is_logged(server, monkeypatch, caplog):
+    with start_controller(server) as controller:
+        write_pages(controller)
+    caplog.set_level(logging.INFO, "kvfence")
+    for name in ("SGLANG_IMAGE_TAG", "SGLANG_SET_CPU_AFFINITY", "SGLANG_TRACE_ASYNC", "SGLANG_NEW_KERNEL"):
+        monkeypatch.setenv(name, "1")
+        with start_controller(server) as controller:
+            assert (read_pages(controller) == []) == (name in caplog.text) == (name == "SGLANG_NEW_KERNEL")
+
+
+def test_launch_requires_the_entry_point_of_the_package(server, tmp_path, monkeypatch):
     project = tomllib.loads((Path(__file__).parents[3] / "pyproject.toml").read_text())["project"]
     group = plugins.GENERAL_PLUGINS_GROUP
     metadata_directory = tmp_path / "site/kvfence-1.0.dist-info"
@@ -131,24 +129,23 @@ def test_launch_requires_the_entry_point_of_the_package(server, directories, tmp
     monkeypatch.syspath_prepend(metadata_directory.parent)
     monkeypatch.setattr(plugins, "_plugins_loaded", False)
     # The real module imports the dependencies of the HTTP server.
-    load_model = mock.Mock(return_value=None)
-    load_model.side_effect = lambda: (server.model_directory / "model.safetensors").open().close()
-    scheduler = SimpleNamespace(Scheduler=type("Scheduler", (), {"__init__": lambda *_: load_model()}))
+    digests = []
+
+    def initialize_scheduler(*_: object) -> None:
+        read_weights(server.model_directory)
+        digests.append(Scheduler(is_initializing=True).compute_digest())
+
+    scheduler = SimpleNamespace(Scheduler=type("Scheduler", (), {"__init__": initialize_scheduler}))
     monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler", scheduler)
+    monkeypatch.setattr(sglang_plugin._launch, "files", None)
     with start_scheduler_process(server):
-        sglang_plugin._initial_states.clear()
-        with pytest.raises(ValueError, match="did not run before the load"):
-            Scheduler(is_initializing=True).compute_digest()
+        with pytest.raises(UnverifiedWeightsError, match="did not run before the load"):
+            scheduler.Scheduler(None, None)
         plugins.load_plugins()
         plugins.HookRegistry.reset()
         scheduler.Scheduler(None, None)
-        Scheduler(is_initializing=True).compute_digest()
-    load_model.side_effect = lambda: swap_directories(*directories)
-    with start_with_lagging_ctimes(replace(server, model_directory=directories[0])) as process:
-        sglang_plugin._initial_states.clear()
-        scheduler.Scheduler(None, None)
-        with pytest.raises(ValueError, match=CHANGED_MESSAGE):
-            process.compute_digest()
+    assert len(digests) == 1
+    monkeypatch.delitem(sys.modules, "sglang.srt.managers.scheduler")
     # The back end refuses all other plugins.
     with start_controller(server):
         pass

@@ -30,8 +30,8 @@ from sglang_driver import (
 from test_sglang_pools import start_tree
 
 from kvfence.adapters import sglang as adapter
-from kvfence.adapters.sglang.disabled_storage import DisabledStorage
 from kvfence.adapters.sglang.requests import SAFE_REQUEST_FIELDS, SAFE_SAMPLING_FIELDS
+from kvfence.adapters.sglang.untested_release import UntestedReleaseStorage
 from kvfence.adapters.status import BYPASSES_METRIC
 
 TOKENS = array("q", range(PAGE_COUNT * PAGE_TOKENS))
@@ -149,7 +149,7 @@ def test_fork_shares_the_local_pages_of_its_session(server):
 def test_untested_release_serves_without_the_cache(server, monkeypatch, caplog):
     replace_version(monkeypatch, "sglang", "9.0.1")
     # The package selects this class when it is imported.
-    monkeypatch.setattr(adapter, "KvfenceStorage", DisabledStorage)
+    monkeypatch.setattr(adapter, "KvfenceStorage", UntestedReleaseStorage)
     verified = replace(server, settings=server.settings | {"verified_engine_version": "9.0.1"})
     with start_controller(server) as controller:
         write_pages(controller)

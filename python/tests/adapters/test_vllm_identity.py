@@ -2,10 +2,9 @@
 
 import dataclasses
 import json
+import logging
 import operator
 import re
-import time
-from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest import mock
 
@@ -16,8 +15,6 @@ from vllm_simulation import Engine, create_prompt
 
 # isort: split
 import torch
-from test_weight_mounts import replace_by_rename
-from vllm.v1.worker.worker_base import WorkerWrapperBase
 
 from kvfence.adapters.vllm import acceptance, identity
 from kvfence.adapters.vllm.options import Options
@@ -339,39 +336,6 @@ def test_only_one_dynamic_activation_scale_for_a_batch_is_refused(create_config)
     check_method(create_experts(block_shape=[128, 128]))
 
 
-def test_model_directory_that_is_replaced_before_the_hash_is_refused(cluster, tmp_path, monkeypatch):
-    """The files and their path look unchanged, as after a mount or with a file server's lagging clock."""
-    model = setup.save_model(tmp_path / "model")
-    config = setup.create_config(model, setup.create_transfer(cluster, "acme", DIRECT))
-    config.instance_id = str(time.time_ns() + 3600 * 10**9)
-    create_connector = setup.create_worker_connector
-
-    def replace_model_and_create_connector(*arguments):
-        setup.save_model(model, seed=2)
-        return create_connector(*arguments)
-
-    monkeypatch.setattr(setup, "create_worker_connector", replace_model_and_create_connector)
-    with pytest.raises(ValueError, match="changed after the engine started"):
-        Engine(config)
-
-
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_undone_rename_that_a_new_entry_hides_is_refused(cluster, tmp_path, is_replaced):
-    live, other = (setup.save_model(tmp_path / f"{seed}/model", seed).parent for seed in (1, 2))
-    tmp_path.chmod(0o1777)
-    config = setup.create_config(live / "model", setup.create_transfer(cluster, "acme", DIRECT))
-    wrapper = object.__new__(WorkerWrapperBase)
-    wrapper.vllm_config = config
-    wrapper.worker = SimpleNamespace(load_model=(live / "model/model.safetensors").read_bytes)
-    with replace_by_rename(live, other) if is_replaced else nullcontext():
-        wrapper.load_model()
-    (live / "READY").touch()
-    with (
-        pytest.raises(ValueError, match="changed after the engine started") if is_replaced else nullcontext()
-    ):
-        identity._hash_weights(config)
-
-
 def test_quantization_file_that_the_front_end_read_is_in_the_identity(cluster, tmp_path):
     """The front end reads it before kvfence runs, so the hashed file can be another one."""
     directory, digests = setup.save_model(tmp_path), []
@@ -437,13 +401,6 @@ def test_quantization_file_outside_the_model_is_refused(create_config):
         Engine(create_config(hf_overrides={"quantization_config_file": "torchao.json"}))
 
 
-def test_load_before_the_import_of_the_connector_is_refused(create_config):
-    config = create_config()
-    del config.model_config._kvfence_marker
-    with pytest.raises(ValueError, match="before it imported the connector"):
-        identity._hash_weights(config)
-
-
 def test_block_above_the_limit_is_refused(cluster, model_directory):
     config = setup.create_config(
         model_directory, setup.create_transfer(cluster, "acme", DIRECT, block_tokens=1 << 20)
@@ -459,6 +416,8 @@ def test_engines_share_only_if_their_state_is_equal(create_config, monkeypatch):
         "max_num_batched_tokens": 64,
         "seed": 5,
         "served_model_name": "other",
+        "trust_remote_code": True,
+        "allow_deprecated_quantization": True,
     }
     assert count_hit_tokens(create_config(**equal_arguments), page_count=99) == ALL_TOKENS
     for arguments in [
@@ -483,17 +442,25 @@ def test_engines_share_only_if_their_state_is_equal(create_config, monkeypatch):
     assert count_hit_tokens(create_config()) == 0
 
 
+def test_only_an_unknown_variable_separates_engines_and_is_logged(create_config, monkeypatch, caplog):
+    count_hit_tokens(create_config())
+    monkeypatch.setattr(logging.getLogger("vllm"), "propagate", True)
+    caplog.set_level(logging.INFO, "vllm.kvfence")
+    for name in ("VLLM_IMAGE_TAG", "VLLM_PROCESS_NAME_PREFIX", "VLLM_MAX_N_SEQUENCES", "VLLM_SERVICE_HOST"):
+        monkeypatch.setenv(name, "7")
+    assert count_hit_tokens(create_config()) == ALL_TOKENS
+    assert "VLLM_IMAGE_TAG" not in caplog.text
+    monkeypatch.setenv("VLLM_NEW_KERNEL", "secret")
+    assert count_hit_tokens(create_config()) == 0
+    assert "VLLM_NEW_KERNEL" in caplog.text
+    assert "model_config.max_model_len" in caplog.text
+    assert "secret" not in caplog.text
+
+
 def test_replaced_weights_miss_under_the_same_path_and_version(create_config, tmp_path):
     for seed, expected_tokens in [(1, 0), (1, ALL_TOKENS), (2, 0), (2, ALL_TOKENS)]:
         directory = setup.save_model(tmp_path, seed)
         assert count_hit_tokens(create_config(directory, {"model_version": "1"})) == expected_tokens
-
-
-def test_weights_replaced_between_load_and_hash_are_refused(create_config, tmp_path):
-    config = create_config(setup.save_model(tmp_path))
-    setup.save_model(tmp_path, seed=2)
-    with pytest.raises(ValueError, match="changed after the engine started to load the model"):
-        Engine(config)
 
 
 @requires_offloading
@@ -504,25 +471,6 @@ def test_replaced_draft_model_misses(create_config, tmp_path, method):
     for seed, expected_tokens in [(1, 0), (1, ALL_TOKENS), (2, 0)]:
         setup.save_model(tmp_path, seed, num_hidden_layers=1)
         assert count_hit_tokens(create_config(speculative_config=dict(speculation))) == expected_tokens
-
-
-@requires_offloading
-@pytest.mark.parametrize("route", [OFFLOADING])
-def test_draft_model_that_is_replaced_before_the_hash_is_refused(create_config, tmp_path, monkeypatch):
-    setup.save_model(tmp_path, 1, num_hidden_layers=1)
-    speculation = {"method": "eagle", "model": str(tmp_path), "num_speculative_tokens": 2}
-    config = create_config(speculative_config=speculation)
-    # No ctime reveals the change, as after a mount or with a file server's lagging clock.
-    config.instance_id = str(time.time_ns() + 3600 * 10**9)
-    create_connector = setup.create_worker_connector
-
-    def replace_draft_and_create_connector(*arguments):
-        setup.save_model(tmp_path, 2, num_hidden_layers=1)
-        return create_connector(*arguments)
-
-    monkeypatch.setattr(setup, "create_worker_connector", replace_draft_and_create_connector)
-    with pytest.raises(ValueError, match="changed after the engine started"):
-        Engine(config)
 
 
 @requires_offloading

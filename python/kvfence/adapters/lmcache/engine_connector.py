@@ -22,7 +22,7 @@ from lmcache.integration.vllm.lmcache_mp_metrics import LMCacheMPConnectorStats,
 from vllm import envs
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
 
-from kvfence.adapters.allowlist import Refusals
+from kvfence.adapters.allowlist import SERVE_SETTING, Refusals
 from kvfence.adapters.common import compute_digest, find_caller_variable
 from kvfence.adapters.lmcache.chunk_times import LOAD_OPTION, STATE_TIME_OPTION
 from kvfence.adapters.lmcache.connector import LIBRARY_RELEASES, VLLM_RELEASES
@@ -57,7 +57,7 @@ _COVERAGE = Coverage(
         "parallel_config.pipeline_parallel_size": ([1], _USE_VLLM_ADAPTER),
     },
 )
-_OWN_SETTINGS = ("verified_model_type", "constant_weights", VERIFIED_SETTING, FATAL_SETTING)
+_OWN_SETTINGS = ("verified_model_type", "constant_weights", VERIFIED_SETTING, FATAL_SETTING, SERVE_SETTING)
 _LMCACHE_SETTINGS = tuple(
     f"lmcache.mp.{name}"
     for name in (
@@ -101,6 +101,8 @@ class _Metrics(LMCacheMPPromMetrics):
 
 class KvfenceLMCacheConnector(LMCacheMPConnector):
     """The class that vLLM's `kv_connector` names when the LMCache server stores in kvfence."""
+
+    coverage = _COVERAGE
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         values = vllm_config.kv_transfer_config.kv_connector_extra_config

@@ -4,7 +4,7 @@ from kvfence.adapters.sglang.releases import RELEASES
 
 # `storage` imports and changes SGLang's internals, which an untested release may lack.
 if RELEASES.describe_mismatch({}):
-    from kvfence.adapters.sglang.disabled_storage import DisabledStorage as KvfenceStorage
+    from kvfence.adapters.sglang.untested_release import UntestedReleaseStorage as KvfenceStorage
 else:
     from kvfence.adapters.sglang.storage import KvfenceStorage
 

@@ -1,4 +1,4 @@
-"""The back end on an untested release of SGLang. It uses only SGLang's storage interface."""
+"""The back end of a server that runs without the cache. It uses only SGLang's storage interface."""
 
 import logging
 from collections.abc import Sequence
@@ -6,9 +6,7 @@ from typing import Any
 
 from sglang.srt.mem_cache import hicache_storage
 
-from kvfence.adapters.releases import find_untested_release
-from kvfence.adapters.sglang.releases import RELEASES
-from kvfence.adapters.status import UNTESTED_RELEASE, ExportedStatus
+from kvfence.adapters.status import ExportedStatus
 
 _logger = logging.getLogger(__name__)
 
@@ -16,18 +14,10 @@ _logger = logging.getLogger(__name__)
 class DisabledStorage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
     """Every lookup misses, and every store is dropped."""
 
-    def __new__(cls, config: Any, *arguments: Any) -> Any:
-        """Return the real back end if the operator has verified the release."""
-        if (error := find_untested_release([RELEASES], config.extra_config)) is None:
-            from kvfence.adapters.sglang.storage import KvfenceStorage
-
-            return KvfenceStorage(config, *arguments)
-        _logger.error(error)
-        return super().__new__(cls)
-
-    def __init__(self, *arguments: Any) -> None:
+    def __init__(self, reason: str, message: str) -> None:
+        _logger.error(message)
         self._status = ExportedStatus("sglang")
-        self._status.record_disabled(UNTESTED_RELEASE)
+        self._status.record_disabled(reason)
 
     def batch_exists(self, *arguments: Any, **keywords: Any) -> int:
         """Return a prefix of no pages."""

@@ -1,8 +1,8 @@
 """Decides which SGLang servers may use the cache, and describes them for the identity."""
 
 import importlib.metadata
+import logging
 import os
-import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -11,7 +11,6 @@ import torch
 from sglang.srt import runtime_context
 from sglang.srt.arg_groups.arg_utils import namespace_of
 from sglang.srt.configs.hybrid_arch import mambaish_config
-from sglang.srt.environ import Envs
 from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from kvfence.adapters.allowlist import Refusals, list_plugins
@@ -19,6 +18,9 @@ from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.quantization import refuse_hidden_overflow
 from kvfence.adapters.sglang.releases import RELEASES
+from kvfence.adapters.sglang.variables import read_identity_variables
+
+_logger = logging.getLogger(__name__)
 
 # A server argument may differ from its default only if one of the next four values has it or its namespace.
 # These select kernels and number formats, and enter the identity.
@@ -84,13 +86,6 @@ _EXPERT_FIELDS = ("num_experts", "num_local_experts", "n_routed_experts")
 _KERNEL_PACKAGES = (
     *("torch", "transformers", "triton", "sglang-kernel", "sgl-kernel", "flashinfer-python", "aiter"),
     *("amd-aiter", "flash-attn", "flash-attn-3", "flash-attn-4", "deep-gemm", "sgl-deep-gemm"),
-)
-# Variables of SGLang and its kernel libraries select kernels, number formats and simulated routing.
-_VARIABLE_PREFIXES = ("SGLANG_", "SGL_", "AITER_", "DUMPER_", "FLASHINFER_", "TRTLLM_")
-# Replicas differ in these, which name addresses, ranks, credentials, logs and caches.
-_DEPLOYMENT_VARIABLE_PATTERN = re.compile(
-    r"(^|_)(PORT|RANK|LOG|TIMEOUT|MOONCAKE|RAY|DISAGGREGATION|DISTRIBUTED_INIT)(_|$)"
-    r"|_(HOST|IP|ENDPOINT|RUN_ID|API_KEY|CACHE_DIR|PROFILER_DIR)$"
 )
 
 
@@ -166,6 +161,8 @@ def describe_server(config: Any) -> dict[str, str]:
         for name, namespace in _get_namespaces().items()
         if namespace in _IDENTITY_NAMESPACES or name in _IDENTITY_ARGUMENTS
     }
+    variables = read_identity_variables()
+    _logger.info("kvfence shares blocks only with servers that have the same values of %s", list(variables))
     return {
         "sglang_version": sglang.__version__,
         "rules": REQUEST_RULES_VERSION,
@@ -185,14 +182,7 @@ def describe_server(config: Any) -> dict[str, str]:
         ),
         "processor": describe_processor(get_argument("device") or "cpu"),
         "arguments": compute_digest(arguments),
-        "environment": compute_digest(
-            [
-                (name, value)
-                for name, value in sorted(os.environ.items())
-                if (name.startswith(_VARIABLE_PREFIXES) or name in vars(Envs))
-                and not _DEPLOYMENT_VARIABLE_PATTERN.search(name)
-            ]
-        ),
+        "environment": compute_digest(variables),
         "pipeline_parallel_rank": f"{config.pp_rank}/{config.pp_size}",
     }
 

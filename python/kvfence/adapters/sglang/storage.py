@@ -18,16 +18,19 @@ from sglang.srt.mem_cache.hicache_storage import (
 )
 
 import kvfence
-from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, find_caller_variable
+from kvfence.adapters.allowlist import SERVE_SETTING, RefusalError, handle_refusal
+from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, find_caller_variable, get_flag
+from kvfence.adapters.held_files import UnverifiedWeightsError
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.sglang.chains import ChainIndex, create_chain
+from kvfence.adapters.sglang.disabled_storage import DisabledStorage
 from kvfence.adapters.sglang.pools import HostPool
 from kvfence.adapters.sglang.prefix_times import PrefixTimes, install_insertion_hooks
 from kvfence.adapters.sglang.requests import install_request_guard
 from kvfence.adapters.sglang.server import check_server, describe_server
 from kvfence.adapters.sglang.weights import compute_server_weights_digest, count_weight_updates
 from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
-from kvfence.adapters.status import WEIGHTS_CHANGED, ExportedStatus
+from kvfence.adapters.status import REFUSED_CONFIGURATION, UNVERIFIED_WEIGHTS, WEIGHTS_CHANGED, ExportedStatus
 from kvfence.prometheus import ClientCollector
 
 _logger = logging.getLogger(__name__)
@@ -44,16 +47,26 @@ install_insertion_hooks()
 class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
     """The class that `class_name` names. Each host pool of each rank has its own identity."""
 
+    def __new__(cls, config: HiCacheStorageConfig, _factory_arguments: Any = None) -> Any:
+        """Return a `DisabledStorage` for a refused server that has the setting `serve_if_refused`."""
+        settings = Settings("SGLang", config.extra_config)
+        names = ("model_version", "verified_model_type", SERVE_SETTING, *_SGLANG_SETTING_NAMES)
+        settings.refuse_unknown_names(*names)
+        get_flag(settings.values, SERVE_SETTING)
+        try:
+            check_server(config, settings.values.get("verified_model_type"))
+        except RefusalError as error:
+            return DisabledStorage(REFUSED_CONFIGURATION, handle_refusal(error, settings.values))
+        return super().__new__(cls)
+
     def __init__(self, config: HiCacheStorageConfig, _factory_arguments: Any = None) -> None:
         settings = Settings("SGLang", config.extra_config)
-        settings.refuse_unknown_names("model_version", "verified_model_type", *_SGLANG_SETTING_NAMES)
         self._tenant = settings.get_tenant()
         self._model_version = settings.require_text("model_version", "it names the model in a purge")
-        check_server(config, settings.values.get("verified_model_type"))
         self._config = config
         self._weight_update_count = count_weight_updates()
         self._status = ExportedStatus("sglang")
-        self._fields = describe_server(config) | {"weights": compute_server_weights_digest()}
+        self._fields = describe_server(config) | {"weights": self._hash_weights()}
         self._pools: dict[str, HostPool] = {}
         self._chains = ChainIndex()
         self._client = settings.create_client()
@@ -78,10 +91,12 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         fields = self._fields | {"tensor_parallel_rank": f"{rank}/{config.tp_size}"}
         try:
             self._pools[name] = HostPool(name, host_pool, create_identity, fields, self._device_dtype)
-        except ValueError:
+        except ValueError as error:
             # A running server reports the refusal of a second pool, but keeps the back end attached.
             self._status.record_disabled("unsupported_pool")
-            raise
+            if not get_flag(config.extra_config, SERVE_SETTING):
+                raise
+            _logger.error("kvfence is disabled, and the engine serves without it: %s", error)
 
     def exists(self, key: str) -> bool:
         """Return whether the cluster has `key` as the first page of a prompt."""
@@ -145,6 +160,14 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         """Cancel all transfers and close the connections."""
         self._client.close()
         self._status.close()
+
+    def _hash_weights(self) -> str:
+        try:
+            return compute_server_weights_digest()
+        except UnverifiedWeightsError as error:
+            self._status.record_disabled(UNVERIFIED_WEIGHTS)
+            _logger.error(error.describe_outcome())
+            return UNVERIFIED_WEIGHTS
 
     def _refuse_copying_call(self, *arguments: Any, **keywords: Any) -> NoReturn:
         raise NotImplementedError("the kvfence back end implements only the calls of interface_v1")

@@ -1,9 +1,9 @@
 """The digest of the weights that an SGLang scheduler serves, and the detection of their updates."""
 
-import time
+import functools
+from contextlib import closing
 from typing import Any
 
-import torch
 from sglang.srt import runtime_context
 from sglang.srt.distributed import communication_op, parallel_state
 from sglang.srt.managers.scheduler_components import weight_updater
@@ -11,13 +11,9 @@ from sglang.srt.model_executor.weight_checker import WeightChecker
 
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import CallCounter, compute_digest, find_caller_variable
-from kvfence.adapters.sglang_plugin import (
-    WeightSource,
-    get_initial_states,
-    get_opened_files,
-    list_weight_sources,
-)
-from kvfence.adapters.weight_files import compute_files_digest, get_process_start_time_ns
+from kvfence.adapters.held_files import UnverifiedWeightsError
+from kvfence.adapters.sglang_plugin import get_launch_files, get_supplement_digest, list_weight_sources
+from kvfence.adapters.weight_files import ModelFiles, gather_from_group
 from kvfence.adapters.weights import compute_weights_digest
 
 # SGLang tells a back end nothing about an update that names no version. The scheduler may already hold
@@ -38,39 +34,29 @@ def count_weight_updates() -> int:
 
 
 def compute_server_weights_digest() -> str:
-    """Return a digest of the model, the KV scales and the LoRA adapters whose ids are not random."""
-    if runtime_context.publish_role() == "scheduler":
-        scheduler, load_start_time_ns = _find_scheduler(), get_process_start_time_ns()
-    else:
+    """Return a digest of the model, the KV scales and the LoRA adapters whose ids are not random.
+
+    Raise `UnverifiedWeightsError` on all ranks if one cannot prove which files it loaded.
+    """
+    sources = list_weight_sources()
+    if runtime_context.publish_role() != "scheduler":
         # SGLang loads a model only in a scheduler process. A bare cache controller has no load to race with.
-        scheduler, load_start_time_ns = None, time.time_ns()
-    is_launch = scheduler is not None and scheduler.is_initializing
-
-    def hash_files(source: WeightSource) -> str:
-        return compute_files_digest(
-            source.model,
-            load_start_time_ns,
-            revision=source.revision,
-            hub_directory=source.hub_directory,
-            initial_states=None if scheduler is None else get_initial_states(source),
-            opened_files=() if scheduler is None else get_opened_files(),
-            # SGLang reads the KV scales only for an FP8 cache.
-            may_be_unused=source is not model,
-        )
-
-    model, *other_sources = list_weight_sources()
-    model_digest = hash_files(model) if scheduler is None or is_launch else _hash_running_model(scheduler)
-    digest = compute_digest(model_digest, [(source.model, hash_files(source)) for source in other_sources])
-    return _combine_launch_digests(digest) if is_launch else digest
+        with closing(ModelFiles(sources)) as files:
+            files.open_present_files()
+            digest = files.compute_digest()
+    elif (scheduler := _find_scheduler()).is_initializing:
+        digest = _hash_launch_files()
+    else:
+        digest = _hash_running_model(scheduler)
+    # SGLang derives the id of a LoRA adapter from its path.
+    return compute_digest(digest, [each.model for each in sources[1:]])
 
 
-def _combine_launch_digests(digest: str) -> str:
+def _hash_launch_files() -> str:
     """A rank's state depends on the weights of all ranks, and their hosts can have different files."""
     group = parallel_state.get_world_group()
-    digests = [digest] * group.world_size
-    if group.world_size > 1:
-        torch.distributed.all_gather_object(digests, digest, group=group.cpu_group)
-    return compute_digest(digests)
+    gather = functools.partial(gather_from_group, group=group)
+    return get_launch_files().compute_digest(gather, group.rank_in_group)
 
 
 def _find_scheduler() -> Any:
@@ -105,13 +91,13 @@ def _hash_running_model(scheduler: Any) -> str:
         "call /flush_cache first",
     )
     # Every rank must reach the collective, also one that refuses.
-    result: str | ValueError
+    result: str | Exception
     try:
         refusals.raise_if_any()
-        result = compute_weights_digest(scheduler.tp_worker.model_runner.model)
-    except ValueError as error:
+        result = compute_weights_digest(scheduler.tp_worker.model_runner.model) + get_supplement_digest()
+    except (UnverifiedWeightsError, ValueError) as error:
         result = error
     results = communication_op.control_request_all_gather_object(result)
-    if errors := [each for each in results if isinstance(each, ValueError)]:
+    if errors := [each for each in results if isinstance(each, Exception)]:
         raise errors[0]
     return compute_digest(results)

@@ -4,10 +4,11 @@ Releases are exact, so the set of settings is closed. Each setting is restricted
 identity, or is listed in `identity` as having no effect on the state.
 """
 
+import copy
 import functools
 import importlib.metadata
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,7 +16,6 @@ from kvfence.adapters.allowlist import ROPE_TYPES, Refusals
 from kvfence.adapters.quantization import refuse_hidden_overflow
 from kvfence.adapters.releases import Releases
 from kvfence.adapters.vllm import groups
-from kvfence.adapters.vllm.front_end import is_front_end_restricted
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.siblings import find_top_level_transfer, list_siblings
 
@@ -55,7 +55,7 @@ _RESTRICTIONS: _Restrictions = {
     "device_config.device_type": (["cpu", "cuda"], "use a CPU or a CUDA or ROCm device"),
     "model_config.runner_type": (["generate"], "use a generative model"),
     "model_config.is_prefix_caching_supported": ([True], "use a model for which vLLM caches prefixes"),
-    "model_config.is_mm_prefix_lm": (_UNSET, _NOT_CAUSAL),
+    "model_config.is_mm_prefix_lm": (_UNSET, "set language_model_only: the attention to media is not causal"),
     "model_config.enable_sleep_mode": (_UNSET, _CHANGES_WEIGHTS),
     "model_config.checkpoint_prepare_on_startup": (_UNSET, _UNTESTED),
     "model_config.model_class_overrides": (_UNSET, _UNTESTED),
@@ -84,7 +84,9 @@ _RESTRICTIONS: _Restrictions = {
 }
 # These FP8 kernels ignore their activation quantizer: they use 16 bits, or one scale for each token.
 _UNQUANTIZED_INPUT_PATTERN = re.compile(r"CPU|Marlin|Humming|W8A16")
-_USE_OFFLOADING = "use KvfenceOffloadingConnector"
+_USE_OFFLOADING = (
+    "use KvfenceOffloadingConnector from kvfence.adapters.vllm.offloading, with vLLM 0.36 and on one host"
+)
 
 
 @dataclass(frozen=True)
@@ -100,7 +102,7 @@ class Coverage:
 DIRECT_COVERAGE = Coverage(
     releases=Releases("vllm", ["0.33.0", "0.36.0"]),
     group_kinds=[groups.FULL_ATTENTION],
-    group_remedy=f"{_USE_OFFLOADING}, with vLLM 0.36",
+    group_remedy=_USE_OFFLOADING,
     restrictions={
         "speculative_config.method": ([None], _USE_OFFLOADING),
         "parallel_config.pipeline_parallel_size": ([1], _USE_OFFLOADING),
@@ -112,7 +114,11 @@ OFFLOADING_COVERAGE = Coverage(
     group_remedy="use a model with these kinds of layers",
     restrictions={
         "cache_config.enable_prefix_caching": ([True], "enable it"),
-        "parallel_config.nnodes_within_dp": ([1], "use KvfenceConnector for an engine on several hosts"),
+        "parallel_config.nnodes_within_dp": (
+            [1],
+            "run the engine on one host; KvfenceConnector can span hosts, but only with full attention, and "
+            "without pipeline parallelism or speculative decoding",
+        ),
         "speculative_config.method": (
             [None, "ngram", "eagle", "eagle3", "mtp"],
             "use one of these methods: their state depends only on tokens that vLLM's hashes cover",
@@ -134,18 +140,46 @@ OFFLOADING_COVERAGE = Coverage(
 
 def check_configuration(config: Any, kv_cache_config: Any, options: Options, coverage: Coverage) -> None:
     """Raise `ValueError` with each reason for which `config`, a `VllmConfig`, is not known to be safe."""
-    # The rules below read the classes of these releases.
+    # The rules read the classes of these releases.
     coverage.releases.require_accepted(options.settings.values)
+    engine_config = copy.copy(config)
+    engine_config.kv_transfer_config = find_top_level_transfer(config)
+    require_safe_engine(
+        engine_config, [kv_cache_config], options.settings.values, coverage, list_siblings(config)
+    )
+
+
+def require_safe_engine(
+    config: Any,
+    kv_cache_configs: Sequence[Any],
+    settings: Mapping[str, Any],
+    coverage: Coverage,
+    siblings: Sequence[Mapping[str, Any]],
+) -> None:
+    """Raise `RefusalError` with each reason. `kv_cache_configs` is empty until the workers have the model."""
     refusals = Refusals("vLLM")
+    _check_settings(refusals, config, coverage, siblings)
+    refusals.require_model(
+        config.model_config.hf_text_config.to_dict(),
+        rope_types=_list_rope_types(config.model_config),
+        verified_model_type=settings.get("verified_model_type"),
+    )
+    _check_layers(refusals, config, kv_cache_configs, coverage)
+    refusals.raise_if_any()
+
+
+def _check_settings(
+    refusals: Refusals, config: Any, coverage: Coverage, siblings: Sequence[Mapping[str, Any]]
+) -> None:
     for path, (accepted, remedy) in {**_RESTRICTIONS, **coverage.restrictions}.items():
         refusals.require_one_of(path, get_setting(config, path), accepted, remedy)
     refusals.require_one_of(
         "kv_transfer_config.kv_load_failure_policy",
-        find_top_level_transfer(config).kv_load_failure_policy,
+        config.kv_transfer_config.kv_load_failure_policy,
         ["recompute"],
         "set it at the top level: a miss must not fail a request",
     )
-    for sibling in list_siblings(config):
+    for sibling in siblings:
         refusals.require_one_of(
             "another connector in MultiConnector",
             sibling.get("kv_connector_module_path") or sibling.get("kv_connector"),
@@ -153,7 +187,8 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
             "remove it: kvfence cannot verify the state that another cache loads",
         )
     refusals.refuse_if(
-        config.model_config.supports_multimodal_inputs and not is_front_end_restricted(config),
+        config.model_config.supports_multimodal_inputs
+        and not get_setting(config, "model_config._kvfence_marker.is_restricted"),
         "the model accepts media, and kvfence cannot keep this front end from passing a caller's tensors",
         "unset grpc, VLLM_USE_RUST_FRONTEND and disable_hybrid_kv_cache_manager, or set language_model_only",
     )
@@ -162,21 +197,28 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
         "hf_overrides names a quantization_config_file, which kvfence does not hash",
         "pass its content as quantization_config_dict_json",
     )
-    refusals.require_model(
-        config.model_config.hf_text_config.to_dict(),
-        rope_types=_list_rope_types(config.model_config),
-        verified_model_type=options.verified_model_type,
-    )
-    kinds = [group.kind for group in groups.list_groups(kv_cache_config) if group.specs]
+
+
+def _check_layers(
+    refusals: Refusals, config: Any, kv_cache_configs: Sequence[Any], coverage: Coverage
+) -> None:
+    groups_by_worker = [
+        [group for group in groups.list_groups(each) if group.specs] for each in kv_cache_configs
+    ]
+    kinds = [group.kind for each in groups_by_worker for group in each]
+    if not kv_cache_configs and config.model_config.is_hybrid:
+        # With a connector that lacks Mamba layers, vLLM fails before it has grouped them.
+        kinds = [groups.MAMBA]
+    group_count = max(map(len, groups_by_worker), default=1)
     for kind in sorted(set(kinds)):
         refusals.require_one_of("a KV cache group", kind, coverage.group_kinds, coverage.group_remedy)
     refusals.refuse_if(
-        coverage is DIRECT_COVERAGE and len(kinds) != 1,
-        f"the model has {len(kinds)} KV cache groups, expected 1",
+        coverage is DIRECT_COVERAGE and group_count != 1,
+        f"the model has {group_count} KV cache groups, expected 1",
         _USE_OFFLOADING,
     )
     # A drafter's checkpoint can select FP8 with `kv_cache_scheme`, which no setting shows.
-    specs = [spec for each in groups.list_groups(kv_cache_config) for spec in each.specs]
+    specs = [spec for each in groups_by_worker for group in each for spec in group.specs]
     fp8_flags = {spec.dtype.itemsize == 1 for spec in specs if hasattr(spec, "head_size")}
     refusals.refuse_if(
         len(fp8_flags) > 1,
@@ -193,7 +235,6 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
         refusals.require_one_of("with Mamba layers, scheduling_policy", policy, ["fcfs"], "use 'fcfs'")
         method = get_setting(config, "speculative_config.method")
         refusals.require_one_of("with Mamba layers, speculative_config.method", method, [None], _UNTESTED)
-    refusals.raise_if_any()
 
 
 def _list_rope_types(model_config: Any) -> set[str]:

@@ -75,6 +75,7 @@ class _ReportMetadata(KVConnectorWorkerMetadata):
 class KvfenceConnector(KVConnectorBase_V1):
     """Shares prompt state between engines. vLLM creates one for its scheduler and one for each worker."""
 
+    coverage = DIRECT_COVERAGE
     _planner: Planner
     _scheduler_guard: SchedulerGuard
     _worker: Worker | None = None

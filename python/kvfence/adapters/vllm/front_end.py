@@ -8,6 +8,7 @@ vLLM looks up the connector's class while it builds its configuration, which is 
 connector gets in that process. This module also runs on untested releases, so each internal is optional.
 """
 
+import contextlib
 import functools
 import importlib
 import logging
@@ -17,15 +18,14 @@ import traceback
 from typing import Any
 
 from kvfence.adapters.common import find_caller_variable
-from kvfence.adapters.opened_files import OpenedFile, record_opened_files
-from kvfence.adapters.vllm.siblings import iterate_connectors
+from kvfence.adapters.vllm.load_record import start_load_record
+from kvfence.adapters.vllm.siblings import CONNECTOR_NAMES, iterate_connectors
+from kvfence.adapters.vllm.start_checks import install_start_checks
 from kvfence.adapters.vllm.window_layers import keep_window_pages
-from kvfence.adapters.weight_files import FileStates, read_file_states
 
 # vLLM configures handlers only for loggers below its own.
 _logger = logging.getLogger("vllm.kvfence")
 
-_CONNECTOR_NAMES = frozenset({"KvfenceConnector", "KvfenceOffloadingConnector", "KvfenceLMCacheConnector"})
 _TOKENS_PACKAGE = "vllm.entrypoints.scale_out.token_in_token_out"
 
 
@@ -33,21 +33,14 @@ class _Marker:
     """Stored in a `ModelConfig` by the process that built it.
 
     Each process that unpickles it installs the hooks, because vLLM derives the configuration again there.
-    It also records the files of the local paths in `models`, which that process has not loaded yet.
     """
 
-    def __init__(self, is_restricted: bool, models: list[str]) -> None:
+    def __init__(self, is_restricted: bool) -> None:
         self.is_restricted = is_restricted
-        self.file_states = {
-            model: read_file_states(model) if os.path.exists(model) else FileStates({}, {})
-            for model in models
-        }
-        # One set for each load in this process.
-        self.opened_files: list[set[OpenedFile]] = []
         _install_hooks()
 
-    def __reduce__(self) -> tuple[type, tuple[bool, list[str]]]:
-        return _Marker, (self.is_restricted, list(self.file_states))
+    def __reduce__(self) -> tuple[type, tuple[bool]]:
+        return _Marker, (self.is_restricted,)
 
 
 def restrict_front_end() -> None:
@@ -59,9 +52,7 @@ def restrict_front_end() -> None:
     # These two front ends decode a caller's tensors outside the code that the hooks cover.
     is_rust = os.environ.get("VLLM_USE_RUST_FRONTEND", "0") != "0"
     is_grpc = any(frame.f_code.co_name == "serve_grpc" for frame, _ in traceback.walk_stack(None))
-    draft_config = getattr(getattr(config, "speculative_config", None), "draft_model_config", None)
-    models = [each.model for each in (config.model_config, draft_config) if each is not None]
-    config.model_config._kvfence_marker = _Marker(not is_rust and not is_grpc, models)
+    config.model_config._kvfence_marker = _Marker(not is_rust and not is_grpc)
     media = getattr(config.model_config, "multimodal_config", None)
     if getattr(media, "allow_missing_mm_embeddings", False) and _has_kvfence_role(config):
         # In a process's first configuration, vLLM has already overwritten the operator's value.
@@ -70,36 +61,13 @@ def restrict_front_end() -> None:
         vars(media)["allow_missing_mm_embeddings"] = False
 
 
-def is_front_end_restricted(config: Any) -> bool:
-    """Return whether the hooks cover the front end of the engine with the `VllmConfig` `config`."""
-    marker = getattr(config.model_config, "_kvfence_marker", None)
-    return bool(marker and marker.is_restricted)
-
-
-def find_initial_file_states(config: Any, model: str) -> FileStates | None:
-    """Return what `read_file_states(model)` returned on this host before the load, or `None` if unknown."""
-    marker = getattr(config.model_config, "_kvfence_marker", None)
-    return marker.file_states.get(model) if marker else None
-
-
-def get_opened_files(config: Any) -> list[set[OpenedFile]]:
-    """Return this worker's `opened_files` for `compute_files_digest`."""
-    marker: _Marker | None = getattr(config.model_config, "_kvfence_marker", None)
-    if marker is None:
-        raise ValueError(
-            "vLLM loaded the model before it imported the connector, so kvfence cannot tell which weights "
-            "were loaded: unset disable_hybrid_kv_cache_manager"
-        )
-    return marker.opened_files
-
-
 def _has_kvfence_role(config: Any) -> bool:
     """An encoder-cache consumer needs embeddings. Only `DisabledConnector` starts in such an engine."""
     transfer = config.kv_transfer_config
     return (
         transfer is not None
         and getattr(config, "ec_transfer_config", None) is None
-        and any(each.get("kv_connector") in _CONNECTOR_NAMES for each in iterate_connectors(vars(transfer)))
+        and any(each.get("kv_connector") in CONNECTOR_NAMES for each in iterate_connectors(vars(transfer)))
     )
 
 
@@ -110,6 +78,7 @@ def _install_hooks() -> None:
         _keep_media_embeddings_setting,
         _record_model_loads,
         _reject_media_features,
+        install_start_checks,
         keep_window_pages,
     ):
         try:
@@ -122,7 +91,7 @@ def _ignore_prompt_token_ids() -> None:
     """With a connector outside this set, vLLM 0.36 lets `kv_transfer_params` replace chat messages."""
     renderer: Any = importlib.import_module("vllm.renderers.online_renderer")
     if hasattr(renderer, "_OFFLOAD_ONLY_CONNECTORS"):
-        renderer._OFFLOAD_ONLY_CONNECTORS = renderer._OFFLOAD_ONLY_CONNECTORS | _CONNECTOR_NAMES
+        renderer._OFFLOAD_ONLY_CONNECTORS = renderer._OFFLOAD_ONLY_CONNECTORS | CONNECTOR_NAMES
 
 
 def _keep_media_embeddings_setting() -> None:
@@ -142,11 +111,15 @@ def _record_model_loads() -> None:
     """Each executor loads the model and the drafter through this class, which delegates to the worker."""
 
     def load_model(wrapper: Any, *arguments: Any, **keywords: Any) -> Any:
-        marker = getattr(wrapper.vllm_config.model_config, "_kvfence_marker", None)
-        if marker is None:
-            return wrapper.worker.load_model(*arguments, **keywords)
-        with record_opened_files() as opened_files:
-            marker.opened_files.append(opened_files)
+        config = wrapper.vllm_config
+        with contextlib.ExitStack() as stack:
+            # A later load is an update, after which `WorkerGuard` permits no transfer.
+            if hasattr(config.model_config, "_kvfence_marker") and "_kvfence_has_loaded" not in vars(wrapper):
+                wrapper._kvfence_has_loaded = True
+                try:
+                    stack.enter_context(start_load_record(config).record_load())
+                except (ImportError, AttributeError) as error:
+                    _logger.error("kvfence cannot record the model's files: %s", error)
             return wrapper.worker.load_model(*arguments, **keywords)
 
     wrapper_class = importlib.import_module("vllm.v1.worker.worker_base").WorkerWrapperBase

@@ -4,50 +4,71 @@
 """
 
 import dataclasses
+import functools
 import importlib.metadata
+import logging
 import os
-import re
-import socket
+import uuid
 from collections.abc import Mapping
+from contextlib import closing
 from typing import Any
 
 import torch
-from vllm import envs
 from vllm.distributed import get_dp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 from vllm.model_executor.layers.quantization.base_config import QuantizationConfig
 from vllm.model_executor.model_loader.utils import get_model_cls
 
 from kvfence.adapters.allowlist import list_plugins
-from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
+from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest, find_caller_variable
+from kvfence.adapters.held_files import UnverifiedWeightsError
 from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.status import UNVERIFIED_WEIGHTS
 from kvfence.adapters.vllm.acceptance import get_setting
-from kvfence.adapters.vllm.front_end import find_initial_file_states, get_opened_files
 from kvfence.adapters.vllm.groups import FULL_ATTENTION, SLIDING_WINDOW, list_groups
+from kvfence.adapters.vllm.load_record import (
+    create_model_files,
+    find_hub_commit,
+    get_load_record,
+    list_model_configs,
+)
 from kvfence.adapters.vllm.options import Options
-from kvfence.adapters.weight_files import compute_files_digest
+from kvfence.adapters.vllm.variables import read_identity_variables
+from kvfence.adapters.weight_files import ModelFiles, gather_from_group
+
+# vLLM configures handlers only for loggers below its own.
+_logger = logging.getLogger("vllm.kvfence")
 
 # By path in `VllmConfig`: the fields without effect on the state. All other fields are in the identity.
 _IGNORED_FIELDS = {
     "model_config": {
         # The digest of the files replaces their location.
         *("model", "revision", "hf_config_path", "hf_token", "served_model_name"),
+        # The digest also covers the code that these admit.
+        *("trust_remote_code", "code_revision"),
+        # These only permit a method, or place memory. `acceptance` refuses sleep mode itself.
+        *("allow_deprecated_quantization", "enable_cumem_allocator", "enable_nccl_comm_suspend"),
+        *("sleep_preserve_parameter_names", "sleep_mode_backend", "sleep_mode_offload_cudagraph"),
         # Described separately, in their effective form.
         *("hf_config", "hf_text_config", "hf_overrides", "multimodal_config"),
         # These act before the tokens or after the logits.
         *("tokenizer", "tokenizer_mode", "tokenizer_revision", "skip_tokenizer_init", "renderer_num_workers"),
         *("allowed_local_media_path", "allowed_media_domains", "io_processor_plugin", "logits_processors"),
         *("seed", "max_logprobs", "logprobs_mode", "use_fp64_gumbel", "return_sampling_mask"),
-        *("generation_config", "override_generation_config", "enforce_eager"),
+        *("generation_config", "override_generation_config", "enforce_eager", "masked_token_ids"),
     },
-    "model_config.multimodal_config": {"mm_processor_cache_gb", "mm_shm_cache_buffer_name"},
+    "model_config.multimodal_config": {
+        *("mm_processor_cache_gb", "mm_shm_cache_buffer_name", "mm_shm_cache_max_object_size_mb"),
+        *("skip_mm_profiling", "mm_tensor_ipc", "mm_ipc_gpu_memory_gb"),
+    },
     "attention_config": set(),
-    "kernel_config": set(),
+    "kernel_config": {"enable_jit_warmup", "enable_cutedsl_warmup"},
     "mamba_config": set(),
     "lora_config": {"max_loras", "max_cpu_loras"},
     "speculative_config": {
         *("model", "revision", "target_model_config", "target_parallel_config"),
         *("draft_model_config", "draft_parallel_config", "draft_load_config"),
+        *("code_revision", "enforce_eager", "prompt_lookup_max", "prompt_lookup_min"),
     },
 }
 # The other fields of these sections concern capacity, addresses and scheduling, or `acceptance` fixes them.
@@ -65,16 +86,12 @@ _INCLUDED_SETTINGS = (
 _SPLIT_QUANTIZATION_METHODS = ("modelopt_mixed", "inkling2")
 # The load fills these fields of a `QuantizationConfig`. The second includes the duration of the load.
 _LOAD_TIME_FIELDS = ("packed_modules_mapping", "online_quantization_config")
-# Variables that vLLM's own compilation key includes, but in which replicas differ.
-_DEPLOYMENT_VARIABLE_PATTERN = re.compile(
-    r"(^|_)(PORT|HOST|RANK|DIR|PATH|HOME|TIMEOUT|LOG|THREADS|NIXL|MOONCAKE|RAY|DP|INSECURE|USAGE)(_|$)"
-)
 
 
 def get_model_version(config: Any, options: Options) -> str:
     """Return the name by which `kvfence purge` selects this model's blocks."""
     model = config.model_config
-    commit = _find_hub_commit(model)
+    commit = find_hub_commit(model)
     return options.model_version or (f"{model.model}@{commit}" if commit else model.model)
 
 
@@ -85,6 +102,8 @@ def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, A
     with experts has several data-parallel ranks here, and they share the experts.
     """
     tensors = [each for each in kv_caches.values() if isinstance(each, torch.Tensor)]
+    variables = read_identity_variables()
+    _log_separating_names(config, variables)
     fields = {
         "software": " ".join(importlib.metadata.version(name) for name in ("vllm", "torch", "transformers")),
         "rules": REQUEST_RULES_VERSION,
@@ -93,7 +112,7 @@ def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, A
         "backends": ",".join(sorted(backend.get_name() for backend in get_current_attn_backends(config))),
         "weights": _hash_weights(config),
         "settings": _hash_settings(config),
-        "environment": _hash_environment(),
+        "environment": compute_digest(variables),
         "kv_cache": compute_digest(
             kv_cache_config.kv_cache_layout,
             repr(kv_cache_config.kv_cache_groups),
@@ -101,8 +120,10 @@ def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, A
             [(each.dtype, each.shape[1:], _order_dimensions(each)) for each in tensors],
         ),
     }
-    replicas = _gather_from_group(_gather_from_ranks(fields), get_dp_group())
+    replicas = gather_from_group(gather_from_group(fields, get_tp_group()), get_dp_group())
     ranks = [rank for replica in replicas for rank in replica]
+    if any(rank["weights"].startswith(UNVERIFIED_WEIGHTS) for rank in ranks):
+        get_load_record(config).disabled_reasons.add(UNVERIFIED_WEIGHTS)
     return {name: merge_values([rank[name] for rank in ranks]) for name in fields}
 
 
@@ -132,99 +153,75 @@ def _order_dimensions(tensor: Any) -> list[int]:
     return sorted((index for index in range(tensor.dim()) if tensor.shape[index] > 1), key=tensor.stride)
 
 
-def _gather_from_ranks(value: Any) -> list[Any]:
-    return _gather_from_group(value, get_tp_group())
-
-
-def _gather_from_group(value: Any, group: Any) -> list[Any]:
-    values = [value] * group.world_size
-    if group.world_size > 1:
-        torch.distributed.all_gather_object(values, value, group=group.cpu_group)
-    return values
-
-
-def _list_model_configs(config: Any) -> list[Any]:
-    draft = get_setting(config, "speculative_config.draft_model_config")
-    return [config.model_config, *([draft] if draft and draft is not config.model_config else [])]
-
-
-def _find_hub_commit(model_config: Any) -> str | None:
-    # Only a revision that the Hub resolved has this attribute. A local directory ignores `revision`.
-    return getattr(model_config.revision, "resolved", None)
-
-
 def _hash_weights(config: Any) -> str:
-    """Hash the files, because vLLM moves repacked weights out of `parameters()`. One rank reads each copy."""
-    # vLLM sets `instance_id` to the time at which it created the configuration, which precedes the load.
-    start_time = re.match(r"\d{19}(?!\d)", config.instance_id)
-    if not start_time:
-        raise ValueError(f"vLLM's instance_id is {config.instance_id!r}, expected a time in nanoseconds")
-    sources = {
-        (each.model, _find_hub_commit(each) or each.revision): None for each in _list_model_configs(config)
-    }
-    # Containers on one host can have different files under one path.
-    locations = _gather_from_ranks((socket.gethostname(), os.readlink("/proc/self/ns/mnt")))
-    rank = get_tp_group().rank_in_group
-    opened_files = [
-        each
-        for location, loads in zip(locations, _gather_from_ranks(get_opened_files(config)), strict=True)
-        if location == locations[rank]
-        for each in loads
-    ]
-    result: str | Exception | None = None
-    if locations.index(locations[rank]) == rank:
-        try:
-            directory = config.load_config.download_dir
-            result = compute_digest(
-                [
-                    compute_files_digest(
-                        name,
-                        int(start_time[0]),
-                        revision=revision,
-                        hub_directory=directory,
-                        initial_states=find_initial_file_states(config, name),
-                        opened_files=opened_files,
-                        # Only the last pipeline stage loads the drafter.
-                        may_be_unused=index > 0,
-                    )
-                    for index, (name, revision) in enumerate(sources)
-                ]
-            )
-        except (OSError, ValueError) as error:
-            # The other ranks wait for this one's result.
-            result = error
-    digests = []
-    for each in _gather_from_ranks(result):
-        if isinstance(each, Exception):
-            raise each
-        if each:
-            digests.append(each)
-    return merge_values(digests)
+    """Hash the files, because vLLM moves repacked weights out of `parameters()`.
+
+    Unverified weights get a value that no other engine has, so they could not be shared even without a guard.
+    """
+    record = get_load_record(config)
+    if record.files is None and find_caller_variable("self", "WorkerBase") is None:
+        # vLLM loads a model only in a worker. A bare connector has no load to race with.
+        with closing(create_model_files(config)) as files:
+            files.open_present_files()
+            return _hash_files(files)
+    if record.files is None:
+        record.files = ModelFiles([])
+        record.files.close(
+            "vLLM loaded the model before it imported the connector, as it does with an explicit "
+            "disable_hybrid_kv_cache_manager"
+        )
+    with closing(record.files):
+        record.weights_digest = record.weights_digest or _hash_files(record.files)
+    return record.weights_digest
+
+
+def _hash_files(files: ModelFiles) -> str:
+    group = get_tp_group()
+    try:
+        return files.compute_digest(functools.partial(gather_from_group, group=group), group.rank_in_group)
+    except UnverifiedWeightsError as error:
+        _logger.error(error.describe_outcome())
+        return f"{UNVERIFIED_WEIGHTS} {uuid.uuid4().hex}"
+
+
+def _list_identity_fields(section: Any, path: str) -> list[dataclasses.Field[Any]]:
+    fields = dataclasses.fields(section) if section else ()
+    return [each for each in fields if each.name not in _IGNORED_FIELDS[path]]
+
+
+def _log_separating_names(config: Any, variables: Mapping[str, object]) -> None:
+    """Name what is set, or differs from a fixed default. The values may be secret."""
+    names = [name for name in variables if name in os.environ]
+    for path in _IGNORED_FIELDS:
+        section = get_setting(config, path)
+        for each in _list_identity_fields(section, path):
+            default = getattr(each.default, "default", each.default)
+            if isinstance(default, str | int | float | None) and getattr(section, each.name, None) != default:
+                names.append(f"{path}.{each.name}")
+    if get_tp_group().rank_in_group == 0:
+        _logger.info("kvfence shares blocks only with engines that have the same values of %s", names)
 
 
 def _hash_settings(config: Any) -> str:
     def describe_section(section: Any, path: str) -> dict[str, Any]:
-        fields = dataclasses.fields(section) if section else ()
-        return {
-            each.name: getattr(section, each.name, None)
-            for each in fields
-            if each.name not in _IGNORED_FIELDS[path]
-        }
+        return {each.name: getattr(section, each.name, None) for each in _list_identity_fields(section, path)}
 
     models = [
         (describe_section(each, "model_config"), each.hf_config.to_dict() | {"_name_or_path": None})
-        for each in _list_model_configs(config)
+        for each in list_model_configs(config)
     ]
     model_class = get_model_cls(config.model_config)
     return compute_digest(
         f"{model_class.__module__}.{model_class.__qualname__}",
         models,
+        # The package shows whether the class is the model's own code.
+        type(config.model_config.hf_config).__module__.partition(".")[0],
         [describe_section(get_setting(config, path), path) for path in _IGNORED_FIELDS],
         [get_setting(config, path) for path in _INCLUDED_SETTINGS],
         # The replicas split the experts, and their number selects the kernels that combine the results.
         config.model_config.is_moe and config.parallel_config.data_parallel_size,
         _describe_quantization_file(config),
-        [_list_explicit_overlay_keys(each) for each in _list_model_configs(config)],
+        [_list_explicit_overlay_keys(each) for each in list_model_configs(config)],
     )
 
 
@@ -259,14 +256,3 @@ def _list_explicit_overlay_keys(model_config: Any) -> list[list[str]]:
     specs = [getattr(overlay, name, None) for name in ("linear", "moe")]
     specs += (getattr(overlay, "targets", None) or {}).values()
     return [sorted(getattr(spec, "fields_set", ())) for spec in specs]
-
-
-def _hash_environment() -> str:
-    """Hash the variables that select kernels, scales and the layers of each pipeline stage."""
-    return compute_digest(
-        {
-            name: value
-            for name, value in sorted(envs.compile_factors().items())
-            if not _DEPLOYMENT_VARIABLE_PATTERN.search(name)
-        }
-    )

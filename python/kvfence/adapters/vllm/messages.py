@@ -66,6 +66,8 @@ class WorkerStatus:
     """What has happened to the weights and pages of one or more workers since they derived their identity."""
 
     has_changed_weights: bool = False
+    # Values of the label `reason`: why the weights never had a usable identity.
+    disabled_reasons: set[str] = field(default_factory=set)
     # A forward pass since the previous status wrote NaN or infinity.
     has_non_finite_state: bool = False
     loaded_adapters: set[Adapter] = field(default_factory=set)
@@ -75,6 +77,7 @@ class WorkerStatus:
     def aggregate(self, other: "WorkerStatus") -> Self:
         """Add another worker's status."""
         self.has_changed_weights |= other.has_changed_weights
+        self.disabled_reasons |= other.disabled_reasons
         self.has_non_finite_state |= other.has_non_finite_state
         self.loaded_adapters |= other.loaded_adapters
         self.replaced_adapter_ids |= other.replaced_adapter_ids

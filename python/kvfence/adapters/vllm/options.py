@@ -5,7 +5,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, Self
 
+from kvfence.adapters.allowlist import SERVE_SETTING
+from kvfence.adapters.common import get_flag
 from kvfence.adapters.settings import Settings
+
+REFUSED_KEY = "kvfence_is_refused"
+"""In the settings of a connector that must serve without the cache. They reach every process."""
 
 _GIBIBYTE = 1 << 30
 _COMMON_NAMES = ("model_version", "verified_model_type", "block_tokens", "lookup_timeout", "constant_weights")
@@ -36,8 +41,9 @@ class Options:
     @classmethod
     def parse(cls, values: Mapping[str, Any], *own_names: str) -> Self:
         """Raise `ValueError` for an invalid setting. `own_names` are those of only this connector."""
-        settings = Settings("vLLM", values)
-        settings.refuse_unknown_names(*_COMMON_NAMES, *own_names)
+        settings = Settings("vLLM", {name: value for name, value in values.items() if name != REFUSED_KEY})
+        settings.refuse_unknown_names(*_COMMON_NAMES, SERVE_SETTING, *own_names)
+        get_flag(values, SERVE_SETTING)
         return cls(
             settings=settings,
             tenant=settings.get_tenant(),
@@ -49,8 +55,8 @@ class Options:
             max_background_bytes=_get_positive(values, "max_background_bytes", _GIBIBYTE, int),
             host_buffer_bytes=_get_positive(values, "host_buffer_bytes", 8 * _GIBIBYTE, int),
             staging_bytes=_get_positive(values, "staging_bytes", 512 << 20, int),
-            constant_weights=_get_flag(values, "constant_weights"),
-            force_staging=_get_flag(values, "force_staging"),
+            constant_weights=get_flag(values, "constant_weights"),
+            force_staging=get_flag(values, "force_staging"),
         )
 
     def get_transfer_timeout(self, byte_count: int) -> float:
@@ -70,11 +76,4 @@ def _get_positive(values: Mapping[str, Any], name: str, default: Any, *types: ty
         raise ValueError(
             f"the kvfence setting {name!r} must be a positive {types[-1].__name__}, got {value!r}"
         )
-    return value
-
-
-def _get_flag(values: Mapping[str, Any], name: str) -> bool:
-    value = values.get(name, False)
-    if not isinstance(value, bool):
-        raise ValueError(f"the kvfence setting {name!r} must be true or false, got {value!r}")
     return value

@@ -239,6 +239,8 @@ class SchedulerGuard:
             )
         if status.has_changed_weights:
             self._disable_cache(WEIGHTS_CHANGED, "a worker's weights have changed")
+        for reason in status.disabled_reasons:
+            self._disable_cache(reason, f"a worker has logged an error at its start ({reason})")
         for adapter in status.loaded_adapters:
             if not self._adapters.add_digest(adapter):
                 self._report_disabled(

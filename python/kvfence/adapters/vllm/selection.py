@@ -13,6 +13,7 @@ from typing import Any
 from kvfence.adapters.common import find_caller_variable
 from kvfence.adapters.releases import Releases, find_untested_release
 from kvfence.adapters.vllm.front_end import restrict_front_end
+from kvfence.adapters.vllm.options import REFUSED_KEY
 
 # vLLM configures handlers only for loggers below its own.
 _logger = logging.getLogger("vllm.kvfence")
@@ -29,13 +30,19 @@ def create_selector(
         restrict_front_end()
         # vLLM calls class methods that have no access to the settings, so the class must depend on them.
         config = find_caller_variable("kv_transfer_config", "KVTransferConfig")
-        if error := find_untested_release(requirements, config.kv_connector_extra_config if config else {}):
+        settings = config.kv_connector_extra_config if config else {}
+        if error := find_untested_release(requirements, settings):
             from kvfence.adapters.vllm.disabled_connector import get_disabled_class
 
             _log_error_once(error)
             return get_disabled_class(adapter_name)
         _register_connector(class_name, module_name)
-        return getattr(importlib.import_module(module_name), class_name)
+        connector_class = getattr(importlib.import_module(module_name), class_name)
+        if settings.get(REFUSED_KEY):
+            from kvfence.adapters.vllm.refused_connector import get_refused_class
+
+            return get_refused_class(adapter_name, connector_class)
+        return connector_class
 
     return select_class
 

@@ -5,6 +5,8 @@ from typing import Any
 
 from kvfence.adapters.common import iterate_caller_variables
 
+CONNECTOR_NAMES = frozenset({"KvfenceConnector", "KvfenceOffloadingConnector", "KvfenceLMCacheConnector"})
+
 
 def iterate_connectors(transfer: Mapping[str, Any]) -> Iterator[Mapping[str, Any]]:
     """Yield the fields of each connector in `transfer`, the fields of a `KVTransferConfig`."""

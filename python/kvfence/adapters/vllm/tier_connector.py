@@ -96,6 +96,7 @@ class _Stats(OffloadingConnectorStats):
 class KvfenceOffloadingConnector(OffloadingConnector):
     """Shares state between engines. vLLM creates one for its scheduler and one for each worker."""
 
+    coverage = OFFLOADING_COVERAGE
     _scheduler_guard: SchedulerGuard
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:

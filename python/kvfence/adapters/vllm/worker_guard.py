@@ -1,6 +1,7 @@
 """Detects, in a worker, that the identity no longer describes the weights."""
 
 import functools
+import logging
 from collections.abc import Callable
 from typing import Any
 
@@ -9,11 +10,17 @@ from vllm import envs
 from vllm.lora.model_manager import LoRAModelManager
 from vllm.model_executor.model_loader.utils import get_model_cls
 
+from kvfence.adapters.allowlist import RefusalError, handle_refusal
 from kvfence.adapters.common import CallCounter
+from kvfence.adapters.status import REFUSED_CONFIGURATION
 from kvfence.adapters.vllm.acceptance import check_loaded_model
 from kvfence.adapters.vllm.content import hash_content
+from kvfence.adapters.vllm.load_record import get_load_record
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
 from kvfence.adapters.weights import WeightsGuard
+
+# vLLM configures handlers only for loggers below its own.
+_logger = logging.getLogger("vllm.kvfence")
 
 # Methods of vLLM's worker after which the weights or the configuration may differ.
 _UPDATE_METHODS = (
@@ -31,6 +38,7 @@ class WorkerGuard:
         from vllm.v1.worker.gpu_worker import Worker
 
         self._config = config
+        self._disabled_reasons = get_load_record(config).disabled_reasons
         self._constant_weights = constant_weights
         self._worker_class = Worker
         self._updates = CallCounter()
@@ -58,8 +66,10 @@ class WorkerGuard:
 
     def may_store(self, adapter: Adapter | None) -> bool:
         """Return whether the state that this worker has computed with `adapter` matches its keys."""
-        return not self._has_changed_weights() and not (
-            adapter and self._adapter_digests.get(adapter.id) == b""
+        return (
+            not self._disabled_reasons
+            and not self._has_changed_weights()
+            and not (adapter and self._adapter_digests.get(adapter.id) == b"")
         )
 
     def may_load(self, adapter: Adapter | None) -> bool:
@@ -76,15 +86,23 @@ class WorkerGuard:
         """Return the status, with the adapters that were loaded since the last call."""
         status, self._unreported_status = self._unreported_status, WorkerStatus()
         status.has_changed_weights = self._has_changed_weights()
+        status.disabled_reasons = set(self._disabled_reasons)
         return status
 
     def _has_changed_weights(self) -> bool:
         return self._updates.call_count > 0 or self._has_direct_write
 
+    def _check_model(self, model: Any) -> None:
+        try:
+            check_loaded_model(model)
+        except RefusalError as error:
+            _logger.error(handle_refusal(error, self._config.kv_transfer_config.kv_connector_extra_config))
+            self._disabled_reasons.add(REFUSED_CONFIGURATION)
+
     def _inspect_worker(self, worker: Any) -> None:
         models = [each for each in (worker.get_model(), worker.get_draft_model()) if each is not None]
         for model in models:
-            check_loaded_model(model)
+            self._check_model(model)
             # vLLM 0.36 binds the method to the instance during the load, which bypasses the class's hook.
             for module in model.modules():
                 if hasattr(module, "load_weights"):
