@@ -249,25 +249,25 @@ impl PageCopier {
         let (torch, pages) = (&self.torch, self.pages.to_view());
         let first_row = batch.slot_index() * self.rows_per_slot + start - slot_start;
         let rows = self.rows.to_view().select_rows(first_row..first_row + end - start);
-        let ids = torch.view_integers(&list.ids[start - list.skipped_count..end - list.skipped_count]);
+        let page_ids = &list.ids[start - list.skipped_count..end - list.skipped_count];
+        let ids = torch.view_integers(page_ids);
         let Some((device_rows, device_ids)) = &self.device_slot else {
             return match self.direction {
-                Direction::Restore => torch.scatter_rows(&pages, &ids, &rows),
+                Direction::Restore => torch.scatter_rows(&pages, page_ids, &rows),
                 Direction::Store => torch.gather_rows(&rows, &ids, &pages),
             };
         };
         let [device_rows, device_ids] =
             [device_rows, device_ids].map(|each| each.to_view().select_rows(0..end - start));
-        let result = torch.start_copy(&device_ids, &ids).and_then(|()| match self.direction {
-            Direction::Restore => {
-                torch.start_copy(&device_rows, &rows)?;
-                torch.scatter_rows(&pages, &device_ids, &device_rows)
-            }
-            Direction::Store => {
-                torch.gather_rows(&device_rows, &device_ids, &pages)?;
-                torch.start_copy(&rows, &device_rows)
-            }
-        });
+        let result = match self.direction {
+            Direction::Restore => torch
+                .start_copy(&device_rows, &rows)
+                .and_then(|()| torch.scatter_rows(&pages, page_ids, &device_rows)),
+            Direction::Store => torch
+                .start_copy(&device_ids, &ids)
+                .and_then(|()| torch.gather_rows(&device_rows, &device_ids, &pages))
+                .and_then(|()| torch.start_copy(&rows, &device_rows)),
+        };
         result.and(torch.wait_for_stream(device_ids))
     }
 }

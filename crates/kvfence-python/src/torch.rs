@@ -171,19 +171,29 @@ impl Torch {
         )
     }
 
-    /// `target[indices] = source`
+    /// `target[indices] = source`, as one copy for each run of consecutive indices.
+    ///
+    /// No operator gets a view of the other rows of `target`, which the engine writes concurrently. With
+    /// deterministic algorithms, CUDA's `index_copy_` copies all of a strided target and writes it back.
     pub(crate) fn scatter_rows(
         &self,
         target: &View,
-        indices: &View,
+        indices: &[i64],
         source: &View,
     ) -> Result<(), OperatorError> {
-        use Argument::{Scalar, Tensor};
-        self.call_operator(
-            c"aten::index_copy_",
-            c"",
-            &[Tensor(target), Scalar(0), Tensor(indices), Tensor(source)],
-        )
+        if indices.iter().any(|index| !(0..target.shape[0]).contains(index)) {
+            return Err(c"aten::copy_");
+        }
+        let mut source_start = 0;
+        for run in indices.chunk_by(|index, next| index + 1 == *next) {
+            let target_start = run[0] as usize;
+            self.start_copy(
+                &target.clone().select_rows(target_start..target_start + run.len()),
+                &source.clone().select_rows(source_start..source_start + run.len()),
+            )?;
+            source_start += run.len();
+        }
+        Ok(())
     }
 
     /// `target[:] = source[indices]`

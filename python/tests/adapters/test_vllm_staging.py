@@ -76,6 +76,34 @@ def test_load_writes_only_the_pages_between_the_skipped_ones_and_the_miss(tenant
     assert torch.equal(view, expected)
 
 
+@pytest.mark.filterwarnings("ignore:.*Warning only once for all operators")
+@pytest.mark.parametrize("memory", ["cpu"], indirect=True)
+def test_load_passes_the_pool_to_no_indexed_write(tenant, memory, pages):
+    """With deterministic algorithms, those of CUDA copy a strided target and write all of it back."""
+    loaded, other = create_transfers(tenant, 2)
+    view, other_ids = memory.as_strided(LAYOUT.shape, LAYOUT.strides), other[1].page_ids
+    run_transfers(pages.start_store, [loaded])
+    expected = view.clone()
+    expected[other_ids] = 0
+    memory.zero_()
+    calls = []
+    with torch.library._scoped_library("aten", "IMPL") as library:
+        for name in ("index_copy_", "index_put_", "scatter_.src"):
+            library.impl(name, lambda target, *_: calls.append(target.shape) or target, "CPU")
+        assert run_transfers(pages.start_load, [loaded]) == {"hit"}
+    assert not calls
+    assert torch.equal(view, expected)
+
+
+def test_load_of_consecutive_and_descending_pages_keeps_their_order(tenant, memory, pages):
+    ((keys, transfer, timeout),) = create_transfers(tenant)
+    run_transfers(pages.start_store, [(keys, transfer, timeout)])
+    view = memory.as_strided(LAYOUT.shape, LAYOUT.strides)
+    expected, page_ids = view[transfer.page_ids], [*range(101, PAGE_COUNT), *range(100, -1, -1)]
+    assert run_transfers(pages.start_load, [(keys, replace(transfer, page_ids=page_ids), timeout)]) == {"hit"}
+    assert torch.equal(view[page_ids], expected)
+
+
 def test_layers_with_separate_storages_and_gaps_keep_their_bytes(client, tenant, memory):
     """As in vLLM's extensible cache, each layer uses only the start of its range of addresses."""
     ranges = torch.cat([memory.view(LAYER_COUNT, -1)] * 2, dim=1)
