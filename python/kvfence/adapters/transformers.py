@@ -44,6 +44,8 @@ _logger = logging.getLogger(__name__)
 RELEASES = Releases(
     "transformers", ["5.19.0", "5.20.2", "5.21.1", "5.22.2", "5.23.0", "5.24.1", "5.25.1", "5.26.0", "5.27.1"]
 )
+SHARED_MODEL = "shared_model"
+"""The reason for which a `PrefixCache` without `exclusive_use` stores nothing."""
 _ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
 _ATTRIBUTE_TYPES = (numbers.Number, str, bytes, type(None), enum.Enum, torch.dtype, torch.Tensor)
 # By path in `torch.backends`: the flags, or their getters, that select a kernel or its accumulator.
@@ -76,6 +78,10 @@ class PrefixCache:
     the processor and the library versions. `model_version` names the model in a purge. Once the model has
     changed, `prefill` and `restore` raise `ValueError`.
 
+    A model with custom or compiled code cannot be copied, so another thread's temporary change would reach
+    its state. Such a model restores blocks, but stores them only with `exclusive_use`, by which the caller
+    states that no other thread uses or changes it.
+
     On an untested release of transformers, it computes every prompt and stores nothing.
     """
 
@@ -87,6 +93,7 @@ class PrefixCache:
         tenant: str,
         model_version: str,
         block_tokens: int = 256,
+        exclusive_use: bool = False,
         verified_model_type: str | None = None,
         verified_engine_version: str | None = None,
         fail_on_untested_release: bool = False,
@@ -114,6 +121,13 @@ class PrefixCache:
         # All later forward passes run on the copy.
         self._model = copy_modules(model)
         description = self._guards[0].describe_model()
+        self._may_store = exclusive_use or self._model is not model
+        if not self._may_store:
+            self._status.record_disabled(SHARED_MODEL)
+            _logger.warning(
+                "kvfence stores no state of a model with custom or compiled code, because another thread "
+                "could change it during a prefill; pass exclusive_use=True if no other thread uses the model"
+            )
         if self._model is not model:
             # The copy would retain a temporary change by another thread.
             _check_model(self._model, verified_model_type)
@@ -143,6 +157,9 @@ class PrefixCache:
 
         The rest is computed one block at a time, because the bytes of the state depend on the chunk
         boundaries. A restored and a cold run then give identical logits on the same hardware.
+
+        Until it returns, no other thread may write the memory of the model's tensors, patch a class or
+        function that the model calls, or change a process-wide setting of PyTorch, such as `sdpa_kernel`.
         """
         tokens = _copy_tokens(tokens)
         block_tokens = self.identity.block_tokens
@@ -166,6 +183,9 @@ class PrefixCache:
         if computed_keys:
             # Another thread may have changed the model since the restore.
             self._check_unchanged()
+        if not self._may_store:
+            computed_keys = keys[:0]
+        elif computed_keys:
             token_range = slice(restored_blocks * block_tokens, len(keys) * block_tokens)
             computed_state = self._layout.copy_tokens(_list_tensors(cache), token_range)
         return Prefill(logits, cache, keys, restored_blocks, (computed_keys, computed_state))

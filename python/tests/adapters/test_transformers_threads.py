@@ -11,16 +11,13 @@ from types import MethodType
 from unittest import mock
 
 import pytest
+from engine_releases import get_metric
 from test_transformers import FIELDS_BY_MODEL_TYPE, TOKENS, create_cache, create_model, torch
 
 # isort: split
 from kvfence.adapters import transformers as adapter
 
 TIMEOUT_SECONDS = 120
-
-
-class WrongHitError(AssertionError):
-    """The restored state differs from the state that the unchanged model computes."""
 
 
 def create_dropout_model():
@@ -37,24 +34,27 @@ def enter_in_thread(context):
             executor.submit(context.__exit__, None, None, None).result()
 
 
-def check_concurrent_change(client, tenant, create_context, create_subject=create_dropout_model, **options):
-    """Keep a second thread in `create_context(model)` during each forward pass of the writer's prefill."""
+def prefill_during_change(cache, create_context):
+    """Keep a second thread in `create_context()` during each forward pass."""
+    run_model = cache._run_model
+
+    def run_model_during_change(tokens, state):
+        with enter_in_thread(create_context()):
+            return run_model(tokens, state)
+
+    with mock.patch.object(cache, "_run_model", run_model_during_change):
+        return cache.prefill(TOKENS)
+
+
+def check_concurrent_change(client, tenant, create_context, create_subject=create_dropout_model):
     model = create_subject()
-    writer, reader = (create_cache(client, tenant, each, **options) for each in (model, create_subject()))
+    writer, reader = (create_cache(client, tenant, each) for each in (model, create_subject()))
     expected = reader.prefill(TOKENS).logits
-    run_model = writer._run_model
-
-    def run_model_during_change(tokens, cache):
-        with enter_in_thread(create_context(model)):
-            return run_model(tokens, cache)
-
-    with mock.patch.object(writer, "_run_model", run_model_during_change):
-        prefill = writer.prefill(TOKENS)
+    prefill = prefill_during_change(writer, lambda: create_context(model))
     assert writer.store(prefill) == 4
     restored = reader.prefill(TOKENS)
     assert restored.restored_blocks == 4
-    if not torch.equal(restored.logits, expected):
-        raise WrongHitError("the logits of the hit differ from those of the unchanged model")
+    assert torch.equal(restored.logits, expected)
     assert torch.equal(prefill.logits, expected)
 
 
@@ -143,29 +143,40 @@ def test_bound_forward_method_runs_on_the_copy(client, tenant):
     check_concurrent_change(client, tenant, register_hook, create_bound_model)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongHitError, reason="compiled code is bound to the original modules")
-def test_reverted_change_of_a_compiled_model_does_not_affect_the_state(client, tenant):
-    def create_compiled_model():
-        model = create_model()
-        model.model.norm.compile(backend="eager")
-        return model
-
-    check_concurrent_change(client, tenant, register_hook, create_compiled_model)
+def create_compiled_model():
+    model = create_model()
+    model.model.norm.compile(backend="eager")
+    return model
 
 
-@pytest.mark.xfail(strict=True, raises=WrongHitError, reason="custom code can refer to the original modules")
-def test_reverted_change_of_a_custom_model_does_not_affect_the_state(client, tenant):
+class CustomLlama(type(create_model())):
+    pass
+
+
+def create_custom_model():
     template = create_model()
+    model = CustomLlama(template.config).eval()
+    model.load_state_dict(template.state_dict())
+    return model
 
-    class CustomModel(type(template)):
-        pass
 
-    def create_custom_model():
-        model = CustomModel(template.config).eval()
-        model.load_state_dict(template.state_dict())
-        return model
-
-    check_concurrent_change(client, tenant, register_hook, create_custom_model, verified_model_type="llama")
+@pytest.mark.parametrize("create_subject", [create_compiled_model, create_custom_model])
+def test_model_that_cannot_be_copied_stores_only_with_exclusive_use(client, tenant, create_subject):
+    model, options = create_subject(), {"verified_model_type": "llama"}
+    gc.collect()
+    disabled_count = get_metric("transformers", adapter.SHARED_MODEL)
+    shared = create_cache(client, tenant, model, **options)
+    exclusive = create_cache(client, tenant, create_subject(), exclusive_use=True, **options)
+    assert get_metric("transformers", adapter.SHARED_MODEL) == disabled_count + 1
+    changed = prefill_during_change(shared, lambda: register_hook(model))
+    assert (shared.store(changed), exclusive.store(changed)) == (0, 0)
+    expected = exclusive.prefill(TOKENS)
+    assert expected.restored_blocks == 0
+    assert not torch.equal(changed.logits, expected.logits)
+    assert exclusive.store(expected) == 4
+    restored = shared.prefill(TOKENS)
+    assert restored.restored_blocks == 4
+    assert torch.equal(restored.logits, expected.logits)
 
 
 @contextlib.contextmanager
@@ -184,10 +195,22 @@ def select_math_attention(_model):
     return torch.nn.attention.sdpa_kernel(torch.nn.attention.SDPBackend.MATH)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongHitError, reason="the copy shares tensors, classes and flags")
 @pytest.mark.parametrize("create_context", [write_weight_data, patch_class, select_math_attention])
-def test_reverted_change_of_shared_state_does_not_affect_the_state(client, tenant, create_context):
-    check_concurrent_change(client, tenant, create_context)
+def test_change_of_shared_state_that_outlasts_the_forward_passes_is_refused(client, tenant, create_context):
+    """`prefill` forbids these changes, because no check detects one that is reverted before it."""
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    run_model = cache._run_model
+    with contextlib.ExitStack() as stack:
+
+        def start_change_and_run_model(tokens, state):
+            cache._run_model = run_model
+            stack.enter_context(enter_in_thread(create_context(model)))
+            return run_model(tokens, state)
+
+        cache._run_model = start_change_and_run_model
+        with pytest.raises(ValueError, match="the model changed"):
+            cache.prefill(TOKENS)
 
 
 @pytest.mark.parametrize(
