@@ -17,9 +17,9 @@ class LossyProxy:
         self.discarded_bytes = bytearray()
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
-    def start_discarding(self) -> None:
+    def start_discarding(self, *, only_answers: bool = False) -> None:
         """Discard all further bytes of the current connections."""
-        self._discarding_connections = list(self._connections)
+        self._discarding_connections = self._connections[1::2] if only_answers else list(self._connections)
 
     def close_connections(self) -> None:
         for connection in list(self._connections):

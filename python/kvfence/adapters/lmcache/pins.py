@@ -11,6 +11,7 @@ from typing import Any
 
 from lmcache.v1.multiprocess.futures import MessagingFuture
 
+from kvfence.adapters.lmcache.retransmission import Retransmitter
 from kvfence.adapters.lmcache.server_monitor import ServerMonitor
 
 
@@ -52,6 +53,7 @@ class PendingTransfers:
     def __init__(self, worker_adapter: Any) -> None:
         self._adapter = worker_adapter
         self._monitor = ServerMonitor(worker_adapter, worker_adapter.req_client)
+        Retransmitter(worker_adapter.req_client, lambda: self._monitor.server_id)
         # By pin id: the future, and the id of the server that got the transfer.
         self._futures: dict[str, tuple[Any, int | None]] = {}
         self._server_id = self._monitor.query_server_id(worker_adapter._mq_timeout)

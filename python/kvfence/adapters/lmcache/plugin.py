@@ -81,6 +81,7 @@ class KvfenceConnector:
             from kvfence.adapters.lmcache.lock_leases import install_lock_leases
             from kvfence.adapters.lmcache.locks import install_lock_guard
             from kvfence.adapters.lmcache.reaped_workers import install_reap_report
+            from kvfence.adapters.lmcache.retransmission import install_answer_table
             from kvfence.adapters.lmcache.server_monitor import install_server_id
             from kvfence.adapters.lmcache.sessions import install_session_guard
 
@@ -88,11 +89,11 @@ class KvfenceConnector:
             install_inline_write_guard()
             install_lock_guard()
             install_reap_report()
-            install_server_id()
             install_session_guard()
             self._times = install_chunk_times()
             # Installed last, so that `ChunkTimes` sees the real keys of a load.
             install_lock_leases()
+            install_answer_table(install_server_id())
         refusals = Refusals("LMCache")
         refusals.require_one_of(
             "engine_connector",

@@ -27,10 +27,11 @@ _HEALTH_POLL_INTERVAL_SECONDS = 0.05
 
 
 @functools.cache
-def install_server_id() -> None:
-    """The server's part: it lets a worker tell a restart from a pause."""
+def install_server_id() -> int:
+    """The server's part: it lets a worker tell a restart from a pause. Return the id."""
     server_id = 1 + secrets.randbits(48)
     install_query(SERVER_QUERY_ID, lambda: server_id)
+    return server_id
 
 
 class ServerMonitor:
@@ -40,7 +41,7 @@ class ServerMonitor:
         self._adapter = adapter
         self._on_restart = on_restart
         self._send_ping, self._query_status = client.ping, client.query_prefetch_status
-        self._server_id = self.query_server_id(adapter._mq_timeout)
+        self.server_id = self.query_server_id(adapter._mq_timeout)
         client.ping = self._send_checked_ping
         for name in _STEP_METHODS:
             self._limit_waits(client, name, self._has_heartbeat_failed, _HEALTH_POLL_INTERVAL_SECONDS)
@@ -57,7 +58,7 @@ class ServerMonitor:
         future = self._send_ping(instance_id)
         if (server_id := self.query_server_id(self._adapter._heartbeat_interval)) is None:
             raise ConnectionError("the LMCache server did not send its id within heartbeat_interval")
-        previous_id, self._server_id = self._server_id, server_id
+        previous_id, self.server_id = self.server_id, server_id
         if server_id != previous_id:
             self._on_restart()
             if self._adapter.is_healthy:
@@ -65,7 +66,7 @@ class ServerMonitor:
         return future
 
     def _has_heartbeat_failed(self, server_id: int | None) -> bool:
-        return not self._adapter.is_healthy or server_id != self._server_id
+        return not self._adapter.is_healthy or server_id != self.server_id
 
     def _has_server_restarted(self, server_id: int | None) -> bool:
         # A server answers no query during a slow registration.
@@ -78,7 +79,7 @@ class ServerMonitor:
         send_request = getattr(client, method_name)
 
         def send_limited_request(*arguments: Any, **keywords: Any) -> Any:
-            is_answer_lost = functools.partial(is_lost, self._server_id)
+            is_answer_lost = functools.partial(is_lost, self.server_id)
             future = send_request(*arguments, **keywords)
             # A reference to the future itself would be a cycle, which keeps a load's bytes allocated.
             future.wait = functools.partial(_wait_for_answer, future.is_done_, is_answer_lost, poll_interval)
