@@ -7,7 +7,7 @@ import json
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-REQUEST_RULES_VERSION = "5"
+REQUEST_RULES_VERSION = "6"
 """In every engine's identity. Incremented when earlier releases of an adapter could store wrong state."""
 
 STORED_STATUSES = frozenset({"committed", "already_present", "in_progress"})

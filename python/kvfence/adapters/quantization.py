@@ -1,7 +1,8 @@
 """Refuses the engines in which a quantizer can hide a float16 overflow from the check of each store.
 
 Attention spreads one token's infinity as NaN to earlier tokens of its tile. A quantizer then clamps the NaN,
-so the later layers' state of a shared prefix is finite but wrong. bfloat16 has the range of float32.
+so the later layers' state of a shared prefix is finite but wrong. bfloat16 has the range of float32,
+for which `overflow_bound` can exclude an overflow.
 """
 
 import os
@@ -24,6 +25,9 @@ _ACTIVATION_VARIABLES = (
 )
 _UNQUANTIZED_VALUES = (None, "", "NONE", "FP")
 _REMEDY = "set dtype to bfloat16"
+
+HIDDEN_OVERFLOW = "hidden_overflow"
+"""The reason for which an adapter is off, or a request bypasses it, if no bound or check covers its state."""
 
 
 def refuse_hidden_overflow(refusals: Refusals, model_config: Any, has_mamba_with_fp8_kv: bool) -> None:

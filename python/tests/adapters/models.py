@@ -36,3 +36,9 @@ def create_model(model_type: str = "llama", seed: int = 1, **fields: Any) -> Any
     torch.manual_seed(seed)
     config = transformers.AutoConfig.for_model(model_type, **_SIZES | fields)
     return transformers.AutoModelForCausalLM.from_config(config).eval()
+
+
+def create_overflowing_model() -> Any:
+    model = create_model()
+    model.model.layers[1].self_attn.v_proj.weight.data[0, 0] = 1e38
+    return model

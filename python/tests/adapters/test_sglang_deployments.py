@@ -87,13 +87,6 @@ def test_quantization_that_hides_a_float16_overflow_is_refused(server, monkeypat
         start_server(kv_cache_dtype="fp8_e4m3")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: a quantizer hides NaN")
-def test_quantization_that_hides_a_bfloat16_overflow_is_refused(server):
-    server = replace(server, arguments={"dtype": "bfloat16", "quantization": "w8a8_int8"})
-    with pytest.raises(ValueError, match="may quantize activations"), start_controller(server):
-        pass
-
-
 def test_client_metrics_reach_the_multiprocess_directory(server, monkeypatch):
     readers = []
     monkeypatch.setattr("kvfence._multiprocess.start_export", readers.append)

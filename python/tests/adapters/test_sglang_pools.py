@@ -183,7 +183,7 @@ def start_tree(server: Server) -> Iterator[Any]:
     arguments = {"hicache_storage_backend": "dynamic", "served_model_name": "model"}
     arguments |= {"hicache_storage_backend_extra_config": json.dumps(server.settings)}
     arguments |= {"hicache_storage_prefetch_policy": "wait_complete", "hicache_write_policy": "write_back"}
-    with configure_server(replace(server, arguments=arguments)):
+    with configure_server(replace(server, arguments=server.arguments | arguments)):
         parameters = CacheInitParams(
             False,
             ReqToTokenPool(1, len(TOKENS), "cpu", False),

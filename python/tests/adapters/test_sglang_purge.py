@@ -1,6 +1,8 @@
 """State that SGLang's tree holds from before a purge."""
 
+import sys
 from array import array
+from types import ModuleType
 
 import pytest
 from support import LONG_TIMEOUT
@@ -8,6 +10,7 @@ from support import LONG_TIMEOUT
 pytest.importorskip("sglang")
 
 import torch
+from sglang.srt.managers.io_struct import ClearHiCacheReqOutput
 from sglang.srt.mem_cache.base_prefix_cache import InsertParams
 from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.utils import get_storage_hash_str
@@ -15,6 +18,8 @@ from sglang_driver import PAGE_TOKENS, provide_server  # noqa: F401
 from test_sglang_pools import TOKENS, prefetch_pages, start_tree
 from test_sglang_requests import create_request
 from test_write_start import purge_tenant
+
+from kvfence.adapters.sglang.clear_request import install_clear_reply
 
 
 def insert_pages(tree, tokens, req):
@@ -50,3 +55,23 @@ def test_only_state_from_after_a_purge_is_stored(cluster, tenant, server):
         insert_pages(tree, computed, create_request())
         prefetch_pages(tree, loaded)
         assert [back_up_pages(tree, each, 1) for each in (computed, loaded)] == [2, 2]
+
+
+def test_request_to_clear_the_back_end_fails(server, monkeypatch, caplog):
+    # The real module needs packages that the tests do not install.
+    module = ModuleType("sglang.srt.managers.scheduler")
+    module.ClearHiCacheReqOutput = ClearHiCacheReqOutput
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    install_clear_reply()
+
+    class Scheduler:
+        def clear_storage(self, tree):
+            """As SGLang's handler, this ignores the tree's result."""
+            self.tree_cache = tree
+            return module.ClearHiCacheReqOutput(success=True).success
+
+    with start_tree(server) as tree:
+        assert not tree.clear_storage_backend()
+        assert "kvfence purge" in caplog.text
+        assert not Scheduler().clear_storage(tree)
+    assert Scheduler().clear_storage(object())

@@ -109,13 +109,12 @@ def test_local_hit_on_the_prefix_of_an_overflow_is_not_stored_until_it_is_comput
 @setup.requires_offloading
 @pytest.mark.parametrize(
     ("stages", "kind"),
-    [([["full", "window"]], "window"), ([["mamba", "full"]], "full"), ([["full"], ["full"]], "full")],
+    [([["full", "window"]], "window"), ([["full"], ["full"]], "full")],
     ids=str,
 )
 def test_tier_finds_an_overflow_in_each_group_and_rank(create_config, stages, kind):
-    settings = {"block_tokens": None} if "mamba" in stages[0] else {}
     arguments = FP8_ACTIVATIONS | (PERIODIC if "window" in stages[0] else {})
-    config = create_config(setup.OFFLOADING, settings, pipeline_parallel_size=len(stages), **arguments)
+    config = create_config(setup.OFFLOADING, pipeline_parallel_size=len(stages), **arguments)
     other_prompt = create_prompt(2, len(PROMPT))
     with Engine(config, stages) as writer:
         indices = [index for index, layer in enumerate(writer._layers) if layer[0].endswith(kind)]

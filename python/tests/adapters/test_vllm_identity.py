@@ -243,18 +243,6 @@ def test_activation_quantization_that_hides_nan_is_refused(create_config):
         pass
 
 
-@requires_offloading
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: a quantizer hides NaN")
-@pytest.mark.parametrize("kinds", [["mla"], ["full", "mamba"]], ids=str)
-def test_quantizer_beside_layers_whose_pages_show_no_overflow_is_refused(
-    cluster, tenant, model_directory, kinds
-):
-    transfer = setup.create_transfer(cluster, tenant, OFFLOADING, block_tokens=None)
-    config = setup.create_config(model_directory, transfer, hf_overrides=create_int8_overrides(True))
-    with pytest.raises(ValueError, match="may quantize activations"), Engine(config, [kinds]):
-        pass
-
-
 @pytest.mark.parametrize(
     ("name", "value"),
     [("VLLM_MARLIN_INPUT_DTYPE", "int8"), ("VLLM_HUMMING_INPUT_QUANT_CONFIG", '{"dtype": "int8"}')],

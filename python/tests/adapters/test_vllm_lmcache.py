@@ -20,6 +20,7 @@ os.environ["LMCACHE_TRACK_USAGE"] = "false"
 pytest.importorskip("lmcache")
 
 import vllm_setup as setup
+from models import create_model, create_overflowing_model
 from test_vllm_finite import FP8_ACTIVATIONS, run_overflowing_prompt
 from vllm_simulation import Engine, create_prompt, generate_tokens, run_random_workload
 
@@ -160,28 +161,30 @@ def test_producer_stores_but_does_not_load(model_directory, port, tenant):
     assert count_hit_tokens(producer_config, cache_salt=tenant) == 0
 
 
-@pytest.mark.parametrize(
-    "rank_count",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a rank stores before it gets another's status"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("rank_count", [1, 2])
 def test_no_rank_stores_the_prefix_of_an_overflow(model_directory, port, tenant, rank_count):
+    """With several ranks, only an engine whose weights exclude an overflow stores at all."""
     config = create_config(model_directory, port, tensor_parallel_size=rank_count, **FP8_ACTIVATIONS)
-    with LMCacheEngine(config, [["full"]] * rank_count) as writer:
-        adapter = writer.workers[-1].worker_adapter
-        submit = mock.Mock(wraps=adapter.batched_submit_store_requests)
-        adapter.batched_submit_store_requests = submit
+    stages = [["full"]] * rank_count
+    models = [create_model()] * (rank_count - 1) + [create_overflowing_model()]
+    with LMCacheEngine(config, stages, models=models) as writer:
+        submit_methods = []
+        for adapter in (worker.worker_adapter for worker in writer.workers):
+            adapter.batched_submit_store_requests = mock.Mock(wraps=adapter.batched_submit_store_requests)
+            submit_methods.append(adapter.batched_submit_store_requests)
         run_overflowing_prompt(writer, cache_salt=tenant)
-        assert tenant not in [salt for call in submit.call_args_list for salt in call.kwargs["cache_salts"]]
+        calls = [call for method in submit_methods for call in method.call_args_list]
+        assert tenant not in [salt for call in calls for salt in call.kwargs["cache_salts"]]
         writer.run_prompt(PROMPT, cache_salt=tenant)
-    wait_until(lambda: count_hit_tokens(config, cache_salt=tenant) == HIT_TOKENS)
+        calls = [call for method in submit_methods for call in method.call_args_list]
+        assert any(tenant in call.kwargs["cache_salts"] for call in calls) == (rank_count == 1)
+    assert (writer.get_metric(DISABLED_METRIC, "hidden_overflow") or 0) == (rank_count > 1)
+
+    def has_hit():
+        with LMCacheEngine(config, stages, models=[create_model()] * rank_count) as reader:
+            return reader.run_prompt(PROMPT, cache_salt=tenant) == HIT_TOKENS
+
+    wait_until(has_hit)
 
 
 def test_other_settings_miss(model_directory, port, tenant):
@@ -324,10 +327,11 @@ def schedule_first_chunk(engine, **fields):
     return plan
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="known issue: a closed connection leaks pinned pages"
-)
-def test_pages_are_freed_after_a_closed_connection(model_directory, port, tenant, monkeypatch):
+@pytest.mark.parametrize("lost_part", ["request", "answer"])
+@pytest.mark.parametrize("direction", ["STORE", "RETRIEVE"])
+def test_pages_are_freed_after_a_closed_connection(
+    model_directory, port, tenant, monkeypatch, direction, lost_part
+):
     from lmcache.integration.vllm.vllm_multi_process_adapter import HeartbeatThread
 
     heartbeats = []
@@ -336,6 +340,8 @@ def test_pages_are_freed_after_a_closed_connection(model_directory, port, tenant
     settings = {"lmcache.mp.mp_transfer_mode": "lmcache_driven", "lmcache.mp.heartbeat_interval": 120}
     # This engine waits for the server's start.
     count_hit_tokens(create_config(model_directory, port), [3, 4])
+    if direction == "RETRIEVE":
+        store_prompt(create_config(model_directory, port, settings), tenant)
     heartbeats.clear()
     with (
         closing(LossyProxy(port)) as proxy,
@@ -345,10 +351,12 @@ def test_pages_are_freed_after_a_closed_connection(model_directory, port, tenant
         request_client = engine.workers[0].worker_adapter.req_client
         free_page_count = pool.get_num_free_blocks()
         plan = schedule_first_chunk(engine, cache_salt=tenant)
-        proxy.start_discarding()
+        assert [each.direction for each in plan.kv_connector_metadata.requests] == [direction]
+        proxy.start_discarding(only_answers=lost_part == "answer")
         engine.scheduler.update_from_output(plan, engine._execute_plan(plan))
         request_client.query_prefetch_status("after the store")
-        wait_until(lambda: b"after the store" in proxy.discarded_bytes)
+        marker = b"after the store" if lost_part == "request" else b""
+        wait_until(lambda: proxy.discarded_bytes and marker in proxy.discarded_bytes)
         proxy.close_connections()
         wait_until(lambda: request_client.get_chunk_size().wait(0.5))
         deadline = time.monotonic() + 2

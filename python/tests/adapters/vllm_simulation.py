@@ -14,6 +14,7 @@ import zlib
 from collections import Counter, deque
 from dataclasses import dataclass
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import vllm_setup as setup
@@ -60,9 +61,14 @@ class Run:
 
 
 class Engine:
-    """`overlap` is the number of steps that are scheduled before the first one's output is processed."""
+    """`overlap` is the number of steps that are scheduled before the first one's output is processed.
 
-    def __init__(self, config, stages=(("full",),), page_count=128, *, overlap=1, head_size=32, seed=0):
+    `models` has each worker's loaded model. Without one, a worker fails the bound on an overflow.
+    """
+
+    def __init__(
+        self, config, stages=(("full",),), page_count=128, *, overlap=1, head_size=32, seed=0, models=None
+    ):
         self.config = config = copy.deepcopy(config)
         self.weights = zlib.crc32(Path(config.model_config.model, "model.safetensors").read_bytes())
         self.wrong_reads = []
@@ -76,6 +82,10 @@ class Engine:
         self._outputs = deque()
         self._request_ids = itertools.count()
         self._create_workers(stages, page_count, head_size)
+        for worker, model in zip(self.workers, models, strict=True) if models else ():
+            worker._worker_guard._inspect_worker(
+                mock.Mock(get_model=lambda model=model: model, get_draft_model=lambda: None)
+            )
         scheduler_class = config.scheduler_config.get_scheduler_cls()
         hash_tokens = getattr(self._cache_config, "hash_block_size", None) or PAGE_TOKENS
         stats_argument = {"collect_stats" if setup.HAS_OFFLOADING else "log_stats": True}

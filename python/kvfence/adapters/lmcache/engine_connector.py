@@ -72,6 +72,7 @@ _SALT_PATTERN = re.compile(r"[^@/\\\0\ud800-\udfff]{0,128}")
 @dataclass
 class _Handshake(KVConnectorHandshakeMetadata):
     model_name: str
+    is_model_bounded: bool
 
 
 @dataclass
@@ -148,7 +149,12 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         """Take the name from the workers: only they know their devices and attention kernels."""
         self.scheduler_adapter.model_name = metadata[0].model_name
         self._scheduler_guard = create_scheduler_guard(
-            self._vllm_config, self._kv_cache_manager, self._options, "lmcache"
+            self._vllm_config,
+            self._kv_cache_manager,
+            self._options,
+            "lmcache",
+            is_model_bounded=all(each.is_model_bounded for each in metadata.values()),
+            stores_before_report=len(metadata) > 1,
         )
         self._sampler = ClientSampler(None, "scheduler", self._scheduler_guard.status)
         self._pins = PagePins(self._kv_cache_manager.block_pool, len(metadata))
@@ -282,7 +288,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     def get_handshake_metadata(self) -> _Handshake:
         """vLLM calls this after its warm-up."""
         self._worker_guard.install_hooks()
-        return _Handshake(self.worker_adapter.model_name)
+        return _Handshake(self.worker_adapter.model_name, self._worker_guard.is_model_bounded)
 
     def start_load_kv(self, forward_context: Any, **keywords: Any) -> None:
         transfers = self._get_connector_metadata().requests

@@ -2,10 +2,11 @@
 
 import logging
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NoReturn
 
 from sglang.srt.mem_cache import hicache_storage
 
+from kvfence.adapters.sglang.clear_request import CLEAR_ERROR
 from kvfence.adapters.status import ExportedStatus
 
 _logger = logging.getLogger(__name__)
@@ -36,6 +37,10 @@ class DisabledStorage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
     ) -> dict[str, list[bool]]:
         """Report success, because SGLang logs each failed backup."""
         return {transfer.name: [True] * len(transfer.keys or ()) for transfer in transfers}
+
+    def clear(self) -> NoReturn:
+        """Fail, because other servers still hit the cluster's blocks."""
+        raise NotImplementedError(CLEAR_ERROR)
 
     def close(self) -> None:
         """Clear the gauge."""

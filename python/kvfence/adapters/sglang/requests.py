@@ -24,7 +24,9 @@ from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.sampling.sampling_params import SamplingParams
 
 from kvfence.adapters.common import compute_digest, find_caller_variable
+from kvfence.adapters.quantization import HIDDEN_OVERFLOW
 from kvfence.adapters.request_fields import are_options_safe, find_unsafe_field, read_fields
+from kvfence.adapters.sglang.overflow import has_quantizer
 from kvfence.adapters.status import ExportedStatus
 
 _BYPASS_MARKER = "kvfence-bypass:"
@@ -154,6 +156,9 @@ def _find_bypass_reason(request: Any, arguments: Mapping[str, Any]) -> str | Non
     # A caller can set `lora_id`. With a shorter one, `extra_key` could supply the rest of an adapter's id.
     if (lora_id := arguments.get("lora_id")) is not None and not _LORA_ID_PATTERN.fullmatch(str(lora_id)):
         return "lora_id"
+    if lora_id is not None and has_quantizer():
+        # The bound on the model's values does not cover an adapter's weights.
+        return HIDDEN_OVERFLOW
     return next((name for name in ("extra_key", "cache_salt") if not _is_key_safe(arguments.get(name))), None)
 
 

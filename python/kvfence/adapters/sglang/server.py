@@ -124,10 +124,7 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
     refusals.require_token_scales(
         _has_batch_scale(model), "use a quantization with static, per-token or per-block activation scales"
     )
-    # With `auto`, a quantized checkpoint can select FP8.
-    kv_dtype = get_argument("kv_cache_dtype")
-    may_have_fp8_kv = "fp8" in kv_dtype or (kv_dtype == "auto" and _has_kv_cache_scheme(model))
-    refuse_hidden_overflow(refusals, model, may_have_fp8_kv and mambaish_config(model) is not None)
+    refuse_hidden_overflow(refusals, model, may_have_fp8_kv(model) and mambaish_config(model) is not None)
     plugins = list_plugins(GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     plugins += filter(None, [os.environ.get("SGLANG_EXTERNAL_MODEL_PACKAGE")])
     refusals.refuse_if(
@@ -185,6 +182,12 @@ def describe_server(config: Any) -> dict[str, str]:
         "environment": compute_digest(variables),
         "pipeline_parallel_rank": f"{config.pp_rank}/{config.pp_size}",
     }
+
+
+def may_have_fp8_kv(model: Any) -> bool:
+    """With the `kv_cache_dtype` `auto`, the quantized checkpoint of the `ModelConfig` can select FP8."""
+    kv_dtype = get_argument("kv_cache_dtype")
+    return "fp8" in kv_dtype or (kv_dtype == "auto" and _has_kv_cache_scheme(model))
 
 
 def _has_kv_cache_scheme(model: Any) -> bool:

@@ -21,9 +21,12 @@ import kvfence
 from kvfence.adapters.allowlist import SERVE_SETTING, RefusalError, handle_refusal
 from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, find_caller_variable, get_flag
 from kvfence.adapters.held_files import UnverifiedWeightsError
+from kvfence.adapters.quantization import HIDDEN_OVERFLOW
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.sglang.chains import ChainIndex, create_chain
+from kvfence.adapters.sglang.clear_request import CLEAR_ERROR, install_clear_reply
 from kvfence.adapters.sglang.disabled_storage import DisabledStorage
+from kvfence.adapters.sglang.overflow import may_hide_overflow
 from kvfence.adapters.sglang.pools import HostPool
 from kvfence.adapters.sglang.prefix_times import PrefixTimes, install_insertion_hooks
 from kvfence.adapters.sglang.requests import install_request_guard
@@ -42,6 +45,7 @@ _KV_POOL_NAME = "kv"
 
 install_request_guard()
 install_insertion_hooks()
+install_clear_reply()
 
 
 class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
@@ -67,6 +71,9 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         self._weight_update_count = count_weight_updates()
         self._status = ExportedStatus("sglang")
         self._fields = describe_server(config) | {"weights": self._hash_weights()}
+        if may_hide_overflow():
+            self._status.record_disabled(HIDDEN_OVERFLOW)
+            _logger.error("kvfence is disabled: a quantizer could hide an overflow, as a rank has logged")
         self._pools: dict[str, HostPool] = {}
         self._chains = ChainIndex()
         self._client = settings.create_client()
@@ -155,6 +162,10 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
     ) -> dict[str, list[bool]]:
         """Store the pages of all `transfers` in parallel."""
         return self._run_transfers(transfers, extra_info, is_store=True)
+
+    def clear(self) -> NoReturn:
+        """Fail: the method of the base class would report success and leave every block."""
+        raise NotImplementedError(CLEAR_ERROR)
 
     def close(self) -> None:
         """Cancel all transfers and close the connections."""

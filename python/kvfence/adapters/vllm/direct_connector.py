@@ -50,6 +50,7 @@ _BLOCK_FORMAT = 1
 @dataclass
 class _Handshake(KVConnectorHandshakeMetadata):
     identity: kvfence.Identity
+    is_model_bounded: bool
 
 
 @dataclass
@@ -129,7 +130,11 @@ class KvfenceConnector(KVConnectorBase_V1):
                 "kvfence received another connector's handshake: MultiConnector needs vLLM 0.36 for that"
             )
         self._scheduler_guard = create_scheduler_guard(
-            self._vllm_config, self._kv_cache_manager, self._options, is_decode_engine=self._is_decode_engine
+            self._vllm_config,
+            self._kv_cache_manager,
+            self._options,
+            is_model_bounded=all(each.is_model_bounded for each in metadata.values()),
+            is_decode_engine=self._is_decode_engine,
         )
         self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
         self._planner = Planner(
@@ -190,7 +195,7 @@ class KvfenceConnector(KVConnectorBase_V1):
         """Start the worker. vLLM calls this on all ranks at once, after its configuration is final."""
         if self._worker is None:
             self._worker = self._create_worker()
-        return _Handshake(self._identity)
+        return _Handshake(self._identity, self._worker_guard.is_model_bounded)
 
     def _create_worker(self) -> Worker:
         tensors = list(self._kv_caches.values())

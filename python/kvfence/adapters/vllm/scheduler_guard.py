@@ -11,11 +11,12 @@ from collections import Counter
 from collections.abc import Container, Mapping
 from typing import Any
 
-from kvfence.adapters.quantization import may_hide_nan
+from kvfence.adapters.quantization import HIDDEN_OVERFLOW
 from kvfence.adapters.status import WEIGHTS_CHANGED, AdapterStatus
 from kvfence.adapters.vllm.content import escape_media_names, name_media_by_content
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
 from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.overflow import OverflowPolicy, create_overflow_policy
 from kvfence.adapters.vllm.page_times import PageTimes
 from kvfence.adapters.vllm.requests import (
     discard_malformed_options,
@@ -28,13 +29,14 @@ from kvfence.adapters.vllm.requests import (
 _logger = logging.getLogger("vllm.kvfence")
 
 _MAX_ADAPTER_COUNT = 1 << 16
+_NO_QUANTIZER = OverflowPolicy()
 
 
 class SchedulerGuard:
     """Both connectors consult one.
 
     `can_hash_media` states that requests carry their processed media, and `is_decode_engine` that another
-    connector loads a prefill engine's state. With `has_quantizer`, the workers check the written pages.
+    connector loads a prefill engine's state.
     """
 
     def __init__(
@@ -46,7 +48,7 @@ class SchedulerGuard:
         may_store: bool = True,
         can_hash_media: bool = True,
         is_decode_engine: bool = False,
-        has_quantizer: bool = False,
+        overflow_policy: OverflowPolicy = _NO_QUANTIZER,
         adapter_name: str = "vllm",
     ) -> None:
         self.status = AdapterStatus(adapter_name)
@@ -57,7 +59,9 @@ class SchedulerGuard:
         self._may_store = may_store
         self._can_hash_media = can_hash_media
         self._is_decode_engine = is_decode_engine
-        self._has_quantizer = has_quantizer
+        self._overflow_policy = overflow_policy
+        # The requests whose written pages the workers check.
+        self._unbounded_request_ids: set[str] = set()
         # When a worker last reported NaN or infinity.
         self._non_finite_time = -math.inf
         self._adapters = _AdapterTable()
@@ -76,6 +80,8 @@ class SchedulerGuard:
         # vLLM tells a connector of a reset only on request.
         self._reset_prefix_cache = cache_manager.block_pool.reset_prefix_cache
         cache_manager.block_pool.reset_prefix_cache = self._record_reset
+        if overflow_policy.excludes_all_requests():
+            self._disable_cache(HIDDEN_OVERFLOW, "a quantizer could hide an overflow, as a worker has logged")
 
     def may_load(self) -> bool:
         """Return whether the cache's blocks are still valid in this engine."""
@@ -126,6 +132,10 @@ class SchedulerGuard:
         try:
             if bypass_reason := find_bypass_reason(request) or bypass_reason:
                 return bypass_reason
+            if self._overflow_policy.may_hide_overflow(request):
+                if not self._overflow_policy.do_pages_show_overflow:
+                    return HIDDEN_OVERFLOW
+                self._unbounded_request_ids.add(request.request_id)
             if request.lora_request and not self._adapters.add_name(request.lora_request):
                 return "lora_request"
             if request.mm_features:
@@ -145,6 +155,7 @@ class SchedulerGuard:
         """Forget a request for which no transfer will start."""
         self.page_times.remove_request(request_id)
         self._bypassing_request_ids.discard(request_id)
+        self._unbounded_request_ids.discard(request_id)
         self._external_token_counts.pop(request_id, None)
         self._request_adapter_versions.pop(request_id, None)
 
@@ -197,12 +208,12 @@ class SchedulerGuard:
 
         A pass with one token of a request has no earlier token to which it could spread NaN.
         """
-        if not (self._has_quantizer and self._may_store):
+        if not (self._unbounded_request_ids and self._may_store):
             return []
         managers = self._cache_manager.coordinator.single_type_managers
         page_ids: list[list[int]] = [[] for _ in managers]
         for request_id, (first_token, page_tables) in self._allocations.items():
-            if scheduled_token_counts.get(request_id, 0) > 1:
+            if request_id in self._unbounded_request_ids and scheduled_token_counts.get(request_id, 0) > 1:
                 first_token += self._hit_token_counts[request_id]
                 for ids, manager, pages in zip(page_ids, managers, page_tables, strict=True):
                     # `first_token` can count draft tokens that a step in flight will reject.
@@ -296,11 +307,12 @@ def create_scheduler_guard(
     options: Options,
     adapter_name: str = "vllm",
     *,
+    is_model_bounded: bool,
     is_decode_engine: bool = False,
+    stores_before_report: bool = False,
 ) -> SchedulerGuard:
-    """Return the guard of the engine with the `VllmConfig` `config`."""
+    """Return the guard of the engine with the `VllmConfig` `config`. See `create_overflow_policy`."""
     media_config = config.model_config.multimodal_config
-    draft_config = getattr(config.speculative_config, "draft_model_config", None)
     return SchedulerGuard(
         cache_manager,
         options,
@@ -309,7 +321,12 @@ def create_scheduler_guard(
         # With the shared-memory cache, a request carries only the addresses of its media.
         can_hash_media=media_config is not None and media_config.mm_processor_cache_type == "lru",
         is_decode_engine=is_decode_engine,
-        has_quantizer=any(map(may_hide_nan, filter(None, [config.model_config, draft_config]))),
+        overflow_policy=create_overflow_policy(
+            config,
+            cache_manager.kv_cache_config,
+            is_model_bounded=is_model_bounded,
+            stores_before_report=stores_before_report,
+        ),
         adapter_name=adapter_name,
     )
 

@@ -57,6 +57,7 @@ _BLOCK_FORMAT = 1
 class _Handshake(KVConnectorHandshakeMetadata):
     fields: dict[str, str]
     row_ranges: list[RowRange]
+    is_model_bounded: bool
 
 
 @dataclass
@@ -169,7 +170,11 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         _logger.info("kvfence is a tier of the host buffer, with %r", identity)
         self._client = self._options.settings.create_client()
         self._scheduler_guard = create_scheduler_guard(
-            config, self._kv_cache_manager, self._options, is_decode_engine=self._is_decode_engine
+            config,
+            self._kv_cache_manager,
+            self._options,
+            is_model_bounded=all(each.is_model_bounded for each in metadata.values()),
+            is_decode_engine=self._is_decode_engine,
         )
         self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
         rows = RowClient(self._client, identity, row_format, self._tier.buffer)
@@ -250,6 +255,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self._handshake = _Handshake(
                 describe_worker(self._vllm_config, self._kv_cache_config, self._kv_caches),
                 list_row_ranges(self.connector_worker, self._kv_caches),
+                self._worker_guard.is_model_bounded,
             )
         return self._handshake
 

@@ -17,6 +17,7 @@ from kvfence.adapters.vllm.acceptance import check_loaded_model
 from kvfence.adapters.vllm.content import hash_content
 from kvfence.adapters.vllm.load_record import get_load_record
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
+from kvfence.adapters.vllm.overflow import is_worker_bounded
 from kvfence.adapters.weights import WeightsGuard
 
 # vLLM configures handlers only for loggers below its own.
@@ -37,6 +38,7 @@ class WorkerGuard:
         # The base class of the CPU worker too.
         from vllm.v1.worker.gpu_worker import Worker
 
+        self.is_model_bounded = False
         self._config = config
         self._disabled_reasons = get_load_record(config).disabled_reasons
         self._constant_weights = constant_weights
@@ -107,6 +109,7 @@ class WorkerGuard:
             for module in model.modules():
                 if hasattr(module, "load_weights"):
                     self._updates.wrap_method(module, "load_weights")
+        self.is_model_bounded = is_worker_bounded(self._config, worker.get_model(), worker.get_draft_model())
         # A check waits for the device, so it runs only where a user's code can reach the model.
         parallel = self._config.parallel_config
         if (

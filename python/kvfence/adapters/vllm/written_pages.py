@@ -1,4 +1,4 @@
-"""Finds NaN or infinity in the pages that a forward pass wrote, in a model with quantized activations.
+"""Finds NaN or infinity in the pages that a forward pass wrote, where no bound excludes an overflow.
 
 Attention spreads such a value to the earlier tokens of the pass, and a quantizer makes their state finite
 but wrong. The only trace can be in a page that no store reads. See `kvfence.adapters.quantization`.

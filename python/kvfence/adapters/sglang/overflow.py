@@ -1,0 +1,52 @@
+"""Applies the bound of `kvfence.adapters.overflow_bound` to an SGLang server with quantized activations.
+
+A storage back end has no hook after a forward pass, so whatever the bound does not cover is not cached.
+"""
+
+import logging
+
+import torch
+from sglang.srt import runtime_context
+from sglang.srt.configs.hybrid_arch import mambaish_config
+from sglang.srt.configs.mamba_utils import mamba2_state_dtype
+from sglang.srt.distributed import communication_op, parallel_state
+
+from kvfence.adapters.common import find_caller_variable
+from kvfence.adapters.overflow_bound import is_overflow_excluded
+from kvfence.adapters.quantization import may_hide_nan
+from kvfence.adapters.sglang.server import may_have_fp8_kv
+
+_logger = logging.getLogger(__name__)
+
+
+def has_quantizer() -> bool:
+    """Return whether this server may turn NaN into a finite value."""
+    model = runtime_context.process_model_config()
+    return may_hide_nan(model) or (may_have_fp8_kv(model) and mambaish_config(model) is not None)
+
+
+def may_hide_overflow() -> bool:
+    """Return whether any rank fails the bound. All ranks must call it, after the digest of the weights."""
+    # A cache controller outside a scheduler process has no model, and so computes no state.
+    if not has_quantizer() or runtime_context.publish_role() != "scheduler":
+        return False
+    scheduler = find_caller_variable("self", "Scheduler")
+    runner, config = scheduler.tp_worker.model_runner, runtime_context.process_model_config()
+    state_dtypes = [runner.kv_cache_dtype]
+    if mambaish_config(config) is not None:
+        state_dtypes += vars(mamba2_state_dtype(config.hf_config)).values()
+    group = parallel_state.get_world_group()
+    is_bounded = is_overflow_excluded(
+        runner.model,
+        config.hf_text_config.to_dict(),
+        _logger,
+        rank_count=group.world_size,
+        state_dtypes=state_dtypes,
+        divides_by_global_scale=True,
+    )
+    if not scheduler.is_initializing:
+        return not all(communication_op.control_request_all_gather_object(is_bounded))
+    results = [is_bounded] * group.world_size
+    if group.world_size > 1:
+        torch.distributed.all_gather_object(results, is_bounded, group=group.cpu_group)
+    return not all(results)

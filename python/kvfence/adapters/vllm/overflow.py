@@ -1,0 +1,98 @@
+"""Selects how a vLLM engine with quantized activations keeps a hidden overflow out of the cache.
+
+A request needs no check if the bound of `kvfence.adapters.overflow_bound` covers it. Otherwise the workers
+check its written pages. Where the pages would not show an overflow, the request bypasses the cache.
+`config` is a `VllmConfig`.
+"""
+
+import logging
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from vllm import envs
+from vllm.platforms import current_platform
+
+from kvfence.adapters.overflow_bound import is_overflow_excluded
+from kvfence.adapters.quantization import may_hide_nan
+from kvfence.adapters.vllm import groups
+
+_logger = logging.getLogger("vllm.kvfence")
+
+# The other drafters attend to hidden states that no normalization has bounded.
+_BOUNDED_DRAFT_METHODS = ("mtp", "eagle3")
+
+
+@dataclass(frozen=True)
+class OverflowPolicy:
+    """The default describes an engine without a quantizer."""
+
+    has_quantizer: bool = False
+    is_model_bounded: bool = False
+    do_pages_show_overflow: bool = True
+
+    def may_hide_overflow(self, request: Any) -> bool:
+        """The bound covers neither a LoRA adapter nor the embeddings of media."""
+        has_other_inputs = bool(request.lora_request or request.mm_features)
+        return self.has_quantizer and (has_other_inputs or not self.is_model_bounded)
+
+    def excludes_all_requests(self) -> bool:
+        """Return whether the engine must run without the cache."""
+        return self.has_quantizer and not (self.is_model_bounded or self.do_pages_show_overflow)
+
+
+def create_overflow_policy(
+    config: Any, kv_cache_config: Any, *, is_model_bounded: bool, stores_before_report: bool
+) -> OverflowPolicy:
+    """With `stores_before_report`, a rank stores its pages before it learns of another rank's overflow."""
+    # MLA caches its latent before the projection, and Mamba's pages hold no values of single tokens.
+    has_opaque_pages = any(
+        each.kind in (groups.MLA, groups.MAMBA) for each in groups.list_groups(kv_cache_config)
+    )
+    # ROCm's prefill attends to the 16-bit values, while the pages get saturated ones.
+    has_opaque_pages |= current_platform.is_rocm() and _has_fp8_kv(config)
+    return OverflowPolicy(
+        _has_quantizer(config), is_model_bounded, not (has_opaque_pages or stores_before_report)
+    )
+
+
+def is_worker_bounded(config: Any, model: Any, draft_model: Any) -> bool:
+    """Return whether a worker's loaded models pass the bound. Reads their weights only with a quantizer."""
+    if not _has_quantizer(config):
+        return False
+    models = torch.nn.ModuleDict({"target": model})
+    if draft_model is not None:
+        models["drafter"] = draft_model
+        if config.speculative_config.method not in _BOUNDED_DRAFT_METHODS:
+            return _log_uncovered(f"speculative_config.method is {config.speculative_config.method!r}")
+    has_biased_router = any(name.endswith("e_score_correction_bias") for name, _ in models.named_parameters())
+    if has_biased_router and not (current_platform.is_cuda() and envs.VLLM_USE_FUSED_MOE_GROUPED_TOPK):
+        return _log_uncovered(
+            "only CUDA's fused router guards its division by the sum of the experts' scores"
+        )
+    cache = config.cache_config
+    # vLLM's kernels saturate an FP8 KV cache, so only a Mamba state has a narrower range.
+    has_float16_state = "float16" in (cache.mamba_cache_dtype, cache.mamba_ssm_cache_dtype)
+    return is_overflow_excluded(
+        models,
+        config.model_config.hf_text_config.to_dict(),
+        _logger,
+        rank_count=config.parallel_config.world_size_across_dp,
+        state_dtypes=[torch.float16] if has_float16_state else [],
+    )
+
+
+def _has_quantizer(config: Any) -> bool:
+    draft_config = getattr(config.speculative_config, "draft_model_config", None)
+    return any(map(may_hide_nan, filter(None, [config.model_config, draft_config]))) or bool(
+        config.model_config.is_hybrid and _has_fp8_kv(config)
+    )
+
+
+def _has_fp8_kv(config: Any) -> bool:
+    return bool(config.cache_config.cache_dtype.startswith("fp8"))
+
+
+def _log_uncovered(cause: str) -> bool:
+    _logger.warning("kvfence cannot exclude a NaN that this model's quantizers would hide: %s", cause)
+    return False
