@@ -15,7 +15,7 @@ from sglang_driver import PAGE_COUNT, provide_server, start_controller, write_pa
 from test_sglang import Scheduler, start_scheduler_process
 from test_sglang_requests import list_storage_calls
 
-from kvfence.adapters.sglang import overflow
+from kvfence.adapters.sglang import overflow, storage
 
 INT8 = {"dtype": "bfloat16", "quantization": "w8a8_int8"}
 
@@ -26,7 +26,11 @@ class LoadedScheduler(Scheduler):
         self.tp_worker.model_runner.configure_mock(model=model, kv_cache_dtype=kv_dtype)
 
     def count_stored_pages(self, server):
-        with start_scheduler_process(server), start_controller(server) as controller:
+        with (
+            start_scheduler_process(server),
+            mock.patch.object(storage, "compute_server_weights_digest", str),
+            start_controller(server) as controller,
+        ):
             return len(write_pages(controller)), get_metric("sglang", "hidden_overflow")
 
     def may_hide_overflow(self, server):
