@@ -1,0 +1,151 @@
+//! The file of one drive.
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io::{self, IoSliceMut};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
+use rustix::io::{preadv, pwrite, retry_on_intr};
+
+/// Blocking I/O at offsets. Every offset, length and address is a multiple of
+/// [`SECTOR_BYTES`](crate::layout::SECTOR_BYTES). A short count is a failure.
+pub trait Device: Send + Sync {
+    /// Fills `buffers` in order, and returns the number of bytes.
+    fn read_at(&self, buffers: &mut [IoSliceMut], offset: u64) -> io::Result<usize>;
+
+    /// Writes `bytes`, and returns their number.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize>;
+
+    /// Makes the acknowledged writes survive a reboot. Only a checkpoint needs this.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Why a [`DriveFile`] cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum OpenError {
+    #[error("cannot open the disk file {0:?}: {1}")]
+    Open(PathBuf, io::Error),
+    #[error("the disk file {0:?} is not a regular file")]
+    NotRegular(PathBuf),
+    #[error("the disk file {0:?} is in use by another node, or is given twice")]
+    InUse(PathBuf),
+    #[error("{0:?} has data and is not a kvfence disk file; delete it or choose another path")]
+    ForeignFile(PathBuf),
+    #[error("the file system of {0:?} does not support O_DIRECT: {1}")]
+    NoDirectIo(PathBuf, io::Error),
+    #[error("cannot allocate {1} bytes for the disk file {0:?}: {2}")]
+    Allocate(PathBuf, u64, io::Error),
+}
+
+/// The first bytes of the file. They keep a mistyped path from destroying another program's data.
+const MAGIC: &[u8] = b"kvfence disk file\n";
+/// The offset of the log in the file. It keeps the records aligned to the drive's stripes and erase blocks.
+const HEADER_BYTES: u64 = 1 << 20;
+
+/// A preallocated file that is locked against other processes and bypasses the page cache.
+#[derive(Debug)]
+pub struct DriveFile(File);
+
+impl DriveFile {
+    /// Opens or creates the file, and allocates a header of 1 MiB and `log_bytes` for it. The records of an earlier
+    /// process stay, for a checkpoint. The lock ends with the last thread that uses the file, or with the process.
+    pub fn open(path: &Path, log_bytes: u64) -> Result<Self, OpenError> {
+        let to_open_error = |error| OpenError::Open(path.into(), error);
+        let mut options = OpenOptions::new();
+        let file =
+            options.read(true).write(true).create(true).mode(0o600).open(path).map_err(to_open_error)?;
+        if !file.metadata().map_err(to_open_error)?.is_file() {
+            return Err(OpenError::NotRegular(path.into()));
+        }
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::InUse(path.into()),
+            TryLockError::Error(error) => to_open_error(error),
+        })?;
+        if !claim_file(&file).map_err(to_open_error)? {
+            return Err(OpenError::ForeignFile(path.into()));
+        }
+        enable_direct_io(&file, path)?;
+        let file_bytes = log_bytes.saturating_add(HEADER_BYTES);
+        allocate_file(&file, file_bytes)
+            .map_err(|error| OpenError::Allocate(path.into(), file_bytes, error))?;
+        Ok(Self(file))
+    }
+}
+
+/// Marks an empty file, and returns whether the file has the mark.
+fn claim_file(file: &File) -> io::Result<bool> {
+    if file.metadata()?.len() == 0 {
+        file.write_all_at(MAGIC, 0)?;
+        file.sync_data()?;
+    }
+    let mut magic = [0; MAGIC.len()];
+    Ok(file.read_at(&mut magic, 0)? == MAGIC.len() && magic == MAGIC)
+}
+
+fn enable_direct_io(file: impl AsFd, path: &Path) -> Result<(), OpenError> {
+    fcntl_setfl(file, OFlags::DIRECT).map_err(|error| OpenError::NoDirectIo(path.into(), error.into()))
+}
+
+fn allocate_file(file: &File, file_bytes: u64) -> io::Result<()> {
+    let previous_bytes = file.metadata()?.len();
+    if let Err(error) = retry_on_intr(|| fallocate(file, FallocateFlags::empty(), 0, file_bytes)) {
+        // A failed allocation keeps the blocks that it got, which would leave the file system full.
+        _ = file.set_len(previous_bytes);
+        return Err(error.into());
+    }
+    file.set_len(file_bytes)
+}
+
+impl Device for DriveFile {
+    fn read_at(&self, buffers: &mut [IoSliceMut], offset: u64) -> io::Result<usize> {
+        Ok(retry_on_intr(|| preadv(&self.0, buffers, HEADER_BYTES + offset))?)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
+        Ok(retry_on_intr(|| pwrite(&self.0, bytes, HEADER_BYTES + offset))?)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+/// Returns whether a call transferred all of `expected_bytes`, and logs why if not.
+pub(super) fn check_transfer(
+    operation: &str,
+    offset: u64,
+    expected_bytes: usize,
+    result: io::Result<usize>,
+) -> bool {
+    let is_complete = result.as_ref().is_ok_and(|&byte_count| byte_count == expected_bytes);
+    if !is_complete {
+        tracing::warn!(operation, offset, expected_bytes, ?result, "a call on a disk file failed");
+    }
+    is_complete
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn t12_missing_direct_io_is_a_named_error() {
+        // The kernel refuses the flag for a socket as it does for a file system without direct I/O.
+        let (socket, _peer) = std::os::unix::net::UnixStream::pair().unwrap();
+        let message = enable_direct_io(&socket, Path::new("/mnt/disk")).unwrap_err().to_string();
+        assert!(
+            message.starts_with("the file system of \"/mnt/disk\" does not support O_DIRECT"),
+            "{message}"
+        );
+    }
+
+    #[test]
+    fn t12_the_file_bypasses_the_page_cache() {
+        let directory = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let file = DriveFile::open(&directory.path().join("disk"), 1 << 20).unwrap();
+        assert!(rustix::fs::fcntl_getfl(&file.0).unwrap().contains(OFlags::DIRECT));
+    }
+}

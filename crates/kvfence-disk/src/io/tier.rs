@@ -1,0 +1,125 @@
+//! The handle that owns the state and starts the threads.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::thread;
+
+use kvfence_core::time::Timestamp;
+
+use super::checkpoint::{self, CheckpointError, RestartKey};
+use super::device::Device;
+use super::host::Host;
+use super::memory::SecretMemory;
+use super::reader::Reader;
+use super::shared_state::{SharedState, StateGuard};
+use super::writer::Writer;
+use crate::block::{AgeOrigin, TenantLimits};
+use crate::layout::{MAX_RECORD_BYTES, PAGE_BYTES, SECTOR_BYTES};
+use crate::state::{Config, ConfigError, DiskState, DriveHealth, ReadFailure};
+
+/// The reader threads of each drive, and so its queue depth.
+pub const READER_THREAD_COUNT: usize = 16;
+/// The writer threads of each drive. One encrypts while the other waits for the drive.
+pub const WRITER_THREAD_COUNT: usize = 2;
+
+/// Why a tier cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum StartError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("cannot get the disk tier's memory or threads: {0}")]
+    Resources(#[from] io::Error),
+}
+
+/// Creates the state of empty drives, with its keys in [`SecretMemory::map_locked`].
+pub fn create_state(config: Config, now: Timestamp) -> Result<DiskState, StartError> {
+    config.validate()?;
+    let key_memory = SecretMemory::map_locked(config.count_key_bytes())?;
+    Ok(DiskState::new(config, Box::new(key_memory), now)?)
+}
+
+/// A running tier. Its drop overwrites every key and waits for no thread. Requests that are still queued then get
+/// no answer.
+pub struct DiskTier<H> {
+    shared: Arc<SharedState>,
+    host: Arc<H>,
+    devices: Vec<Arc<dyn Device>>,
+}
+
+impl<H: Host> DiskTier<H> {
+    /// Starts the threads.
+    ///
+    /// # Panics
+    /// Unless `devices` has one element for each of [`Config::drives`].
+    pub fn start(state: DiskState, devices: Vec<Arc<dyn Device>>, host: Arc<H>) -> Result<Self, StartError> {
+        assert_eq!(devices.len(), state.get_config().drives.len(), "each drive needs one device");
+        let tier = Self { shared: Arc::new(SharedState::new(state)), host, devices };
+        for (drive_index, device) in tier.devices.iter().enumerate() {
+            let clone_handles = || (tier.shared.clone(), tier.host.clone(), device.clone());
+            for _ in 0..READER_THREAD_COUNT {
+                let (shared, host, device) = clone_handles();
+                let (trailer, scratch) = (SecretMemory::map(SECTOR_BYTES)?, SecretMemory::map(PAGE_BYTES)?);
+                let reader = Reader { shared, host, device, drive_index, trailer, scratch };
+                thread::Builder::new().name(format!("disk-read-{drive_index}")).spawn(|| reader.run())?;
+            }
+            for _ in 0..WRITER_THREAD_COUNT {
+                let (shared, host, device) = clone_handles();
+                let staging = SecretMemory::map(MAX_RECORD_BYTES.next_multiple_of(PAGE_BYTES))?;
+                let writer = Writer { shared, host, device, drive_index, staging };
+                thread::Builder::new().name(format!("disk-write-{drive_index}")).spawn(|| writer.run())?;
+            }
+        }
+        Ok(tier)
+    }
+
+    /// Locks the state. Its holders do no I/O.
+    pub fn lock(&self) -> StateGuard<'_> {
+        self.shared.lock()
+    }
+
+    /// Fails the requests that wait for an unhealthy drive, and runs one pass of [`DiskState::run_maintenance`].
+    /// Call it without the store's lock. `get_limits` runs under the state's lock, so it must not take the store's.
+    pub fn run_maintenance(&self, get_limits: impl Fn(&str) -> TenantLimits) {
+        let now = self.host.get_time();
+        let waiters = self.lock().check_health(now);
+        if !waiters.is_empty() {
+            self.host.fail_reads(waiters, ReadFailure::DriveFailed);
+        }
+        let mut state = self.lock();
+        while !state.run_maintenance(&get_limits) {
+            state.yield_lock();
+        }
+    }
+
+    /// Stops the writes for good, and writes a [`checkpoint`] to `output`. Reads and purges continue meanwhile.
+    ///
+    /// Ages are recorded as of `age_reference`, the origin of a block that is committed at the reference time.
+    /// `context`, of at most 64 KiB, is returned by the import. It must name the last purge that was applied
+    /// *before* this call, because the checkpoint may keep the blocks of any later one.
+    ///
+    /// This blocks on the drives, so an exit must not wait for it without a timeout.
+    pub fn write_checkpoint(
+        &self,
+        output: impl Write,
+        key: &RestartKey,
+        age_reference: AgeOrigin,
+        context: &[u8],
+    ) -> Result<(), CheckpointError> {
+        self.lock().stop_writes();
+        for (drive_index, device) in self.devices.iter().enumerate() {
+            let is_healthy = self.lock().get_drive_health(drive_index) == DriveHealth::Healthy;
+            // A record that is lost does not verify, so one drive's error need not cost the others' records.
+            if is_healthy && let Err(error) = device.sync() {
+                tracing::warn!(drive_index, %error, "cannot flush a disk file");
+            }
+        }
+        checkpoint::write_checkpoint(&self.shared, output, key, age_reference, context)
+    }
+}
+
+impl<H> Drop for DiskTier<H> {
+    fn drop(&mut self) {
+        self.shared.close();
+    }
+}

@@ -1,0 +1,54 @@
+//! The units of a drive and of a record.
+//!
+//! A record is a block's ciphertext, padded with zeros to whole sectors. It has no header. Each page is
+//! encrypted by itself, with its index as the nonce. The first page's tag is in memory beside the key, and the
+//! tags of further pages follow the ciphertext in a trailer of one sector.
+
+use kvfence_core::limits::MAX_BLOCK_BYTES;
+use serde::{Deserialize, Serialize};
+
+/// The alignment of every offset, length and buffer address of a drive's I/O.
+pub const SECTOR_BYTES: usize = 4096;
+/// The unit of encryption. A page that is contiguous in the caller's memory is never copied.
+pub const PAGE_BYTES: usize = 2 << 20;
+/// The size of an AES-256 key.
+pub const KEY_BYTES: usize = 32;
+/// The size of an AES-GCM tag.
+pub const TAG_BYTES: usize = 16;
+/// The size of the largest block's record.
+pub const MAX_RECORD_BYTES: usize = compute_record_bytes(MAX_BLOCK_BYTES);
+
+/// The MiB above 256 holds trailers. Without it, a segment would have three records of 64 MiB and not four.
+const MAX_SEGMENT_BYTES: u64 = 257 << 20;
+/// Reclamation removes one segment at a time, so a small drive gets small segments.
+const DEFAULT_MIN_SEGMENT_COUNT: u64 = 16;
+
+const _: () = assert!(MAX_BLOCK_BYTES / PAGE_BYTES * TAG_BYTES <= SECTOR_BYTES);
+
+/// Returns the bytes that a block of `block_bytes` occupies on a drive.
+pub const fn compute_record_bytes(block_bytes: usize) -> usize {
+    block_bytes.next_multiple_of(SECTOR_BYTES) + if block_bytes > PAGE_BYTES { SECTOR_BYTES } else { 0 }
+}
+
+/// How a drive is divided into segments, the units of reclamation. No record spans two of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveLayout {
+    /// The size of each segment, a multiple of [`SECTOR_BYTES`].
+    pub segment_bytes: u64,
+    /// The number of segments.
+    pub segment_count: u32,
+}
+
+impl DriveLayout {
+    /// Divides at most `drive_bytes` into segments of 257 MiB, or into 16 smaller ones.
+    pub fn from_size(drive_bytes: u64) -> Self {
+        let sector_count = drive_bytes / DEFAULT_MIN_SEGMENT_COUNT / SECTOR_BYTES as u64;
+        let segment_bytes = (sector_count.max(1) * SECTOR_BYTES as u64).min(MAX_SEGMENT_BYTES);
+        Self { segment_bytes, segment_count: (drive_bytes / segment_bytes).try_into().unwrap_or(u32::MAX) }
+    }
+
+    /// Returns the size of all segments.
+    pub fn count_bytes(&self) -> u64 {
+        self.segment_bytes.saturating_mul(self.segment_count.into())
+    }
+}

@@ -1,0 +1,107 @@
+//! The tier's sizes and limits.
+
+use super::secrets::SECRET_BYTES;
+use crate::layout::{DriveLayout, SECTOR_BYTES};
+
+/// The index memory that is charged for each block: its entry, key, table slots and share of admission's tables.
+pub const ENTRY_BYTES: u64 = 232;
+/// The index memory that is charged for each namespace that has an entry.
+pub const PARTITION_BYTES: u64 = 2048;
+/// The most drives of one tier.
+pub const MAX_DRIVE_COUNT: usize = 64;
+
+/// One segment is being written, one is being reclaimed, and one holds records meanwhile.
+const MIN_SEGMENT_COUNT: u32 = 3;
+const MAX_SEGMENT_COUNT: u32 = 1 << 22;
+const MIN_INDEX_BYTES: u64 = 16 << 10;
+/// Keeps the number of entries below 2^32.
+const MAX_INDEX_BYTES: u64 = 512 << 30;
+const DEFAULT_DRIVE_WRITES_PER_DAY: u64 = 4;
+
+/// Why a [`Config`] is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum ConfigError {
+    #[error("the number of drives is {0}; expected 1 to {MAX_DRIVE_COUNT}")]
+    DriveCount(usize),
+    #[error(
+        "a drive has {} segments of {} bytes; expected {MIN_SEGMENT_COUNT} to {MAX_SEGMENT_COUNT} segments, \
+         each a positive multiple of {SECTOR_BYTES} bytes",
+        .0.segment_count, .0.segment_bytes
+    )]
+    Layout(DriveLayout),
+    #[error("the index memory is {0} bytes; expected {MIN_INDEX_BYTES} to {MAX_INDEX_BYTES}")]
+    IndexBytes(u64),
+    #[error("the write limit is 0 bytes a second; expected a positive rate")]
+    ZeroWriteLimit,
+}
+
+/// The parameters of a [`DiskState`](super::DiskState).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// The drives. Each gets new records in proportion to its size.
+    pub drives: Vec<DriveLayout>,
+    /// The limit of the index's memory, keys included. At the limit, the oldest records are removed.
+    pub index_bytes: u64,
+    /// The average rate that the writes to all drives, copies included, never exceed.
+    pub write_bytes_per_second: u64,
+    /// The bytes by which writes may run ahead of that rate. Admission's time constants are multiples of it, so a
+    /// trace that is compressed in time behaves like the original if the rate grows by the same factor.
+    pub write_burst_bytes: u64,
+    /// The limit of the caller's memory that reads fill at one time. Each drive has an equal share, and can always
+    /// run one read.
+    pub read_buffer_bytes: u64,
+    /// Seeds the hash tables. It must be random in production, because clients choose the keys.
+    pub seed: u64,
+}
+
+impl Config {
+    /// Returns the defaults beside `memory_bytes` of block memory: 1/32 of it for the index, 1/64 for reads, and
+    /// four drive writes a day with a burst of ten minutes, or of two segments if that is more.
+    pub fn new(drives: Vec<DriveLayout>, memory_bytes: u64, seed: u64) -> Self {
+        let capacity_bytes = drives.iter().map(DriveLayout::count_bytes).fold(0, u64::saturating_add);
+        let write_bytes_per_second = capacity_bytes.div_ceil(86_400 / DEFAULT_DRIVE_WRITES_PER_DAY);
+        let segment_bytes = drives.iter().map(|drive| drive.segment_bytes).max().unwrap_or(0);
+        Self {
+            drives,
+            index_bytes: (memory_bytes / 32).clamp(MIN_INDEX_BYTES, MAX_INDEX_BYTES),
+            write_bytes_per_second,
+            write_burst_bytes: (write_bytes_per_second * 600).max(segment_bytes.saturating_mul(2)),
+            read_buffer_bytes: memory_bytes / 64,
+            seed,
+        }
+    }
+
+    /// Checks every field against its limits.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let is_valid = |drive: &&DriveLayout| {
+            (MIN_SEGMENT_COUNT..=MAX_SEGMENT_COUNT).contains(&drive.segment_count)
+                && drive.segment_bytes > 0
+                && drive.segment_bytes.is_multiple_of(SECTOR_BYTES as u64)
+        };
+        if !(1..=MAX_DRIVE_COUNT).contains(&self.drives.len()) {
+            Err(ConfigError::DriveCount(self.drives.len()))
+        } else if let Some(&drive) = self.drives.iter().find(|drive| !is_valid(drive)) {
+            Err(ConfigError::Layout(drive))
+        } else if !(MIN_INDEX_BYTES..=MAX_INDEX_BYTES).contains(&self.index_bytes) {
+            Err(ConfigError::IndexBytes(self.index_bytes))
+        } else if self.write_bytes_per_second == 0 {
+            Err(ConfigError::ZeroWriteLimit)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the size of the [`KeyMemory`](super::KeyMemory) that the index needs.
+    pub fn count_key_bytes(&self) -> usize {
+        self.count_max_entries() * SECRET_BYTES
+    }
+
+    pub(super) fn count_max_entries(&self) -> usize {
+        (self.index_bytes / ENTRY_BYTES) as usize
+    }
+
+    pub(super) fn count_capacity_bytes(&self) -> u64 {
+        self.drives.iter().map(DriveLayout::count_bytes).sum()
+    }
+}

@@ -1,0 +1,209 @@
+//! The state of all drives, and the calls that need no I/O.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::first_child::FirstChild;
+use kvfence_core::time::Timestamp;
+
+use super::admission::{Admission, AdmissionMode};
+use super::config::{Config, ConfigError, ENTRY_BYTES, PARTITION_BYTES};
+use super::drive::Drive;
+use super::health::DriveHealth;
+use super::index::{Index, Stage};
+use super::secrets::KeyMemory;
+use super::statistics::{Counters, TenantUsage};
+use crate::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
+
+/// The most entries that one call removes, so that the caller's lock is held for a bounded time.
+pub(super) const MAX_REMOVALS_PER_CALL: usize = 512;
+
+/// A block that has a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Probe {
+    /// The block's commit.
+    pub info: BlockInfo,
+    /// The drive that has the record.
+    pub drive_index: usize,
+    /// Whether that drive is healthy. Otherwise the block cannot be read now, but its age still counts.
+    pub is_readable: bool,
+}
+
+/// The index and the queues of all drives. The [module](super) describes the order of calls.
+pub struct DiskState {
+    pub(super) config: Config,
+    pub(super) index: Index,
+    pub(super) drives: Vec<Drive>,
+    pub(super) admission: Admission,
+    pub(super) counters: Counters,
+    /// The partition at which the maintenance continues.
+    pub(super) maintenance_cursor: usize,
+    pub(super) is_writable: bool,
+}
+
+impl DiskState {
+    /// Creates the state of empty drives.
+    ///
+    /// # Panics
+    /// If `key_memory` is smaller than [`Config::count_key_bytes`].
+    pub fn new(config: Config, key_memory: KeyMemory, now: Timestamp) -> Result<Self, ConfigError> {
+        config.validate()?;
+        Ok(Self {
+            index: Index::new(&config, key_memory),
+            drives: config.drives.iter().copied().map(Drive::new).collect(),
+            admission: Admission::new(&config, now),
+            counters: Counters::default(),
+            maintenance_cursor: 0,
+            is_writable: true,
+            config,
+        })
+    }
+
+    /// Returns the block's record, unless it is unwritten, purged or expired. This is not a use.
+    pub fn probe(&self, name: BlockName, limits: TenantLimits) -> Option<Probe> {
+        let entry = self.index.get(self.find_record(name, limits)?);
+        let drive_index = entry.drive_index.into();
+        Some(Probe { info: entry.info, drive_index, is_readable: self.drives[drive_index].is_healthy() })
+    }
+
+    /// Records that a restore or a put named the block, wherever it is and also if it is absent. Reclamation keeps
+    /// used records, and admission learns from the uses that memory missed.
+    pub fn record_use(&mut self, name: BlockName, is_in_memory: bool) {
+        self.admission.record_use(name, is_in_memory);
+        if let Some(slot) = self.index.find(name) {
+            let entry = self.index.get_mut(slot);
+            entry.last_use = self.drives[usize::from(entry.drive_index)].log.sequence;
+        }
+    }
+
+    /// Makes the block's entry, written or not, at least as old as `age_origin` says.
+    pub fn raise_age(&mut self, name: BlockName, age_origin: AgeOrigin) {
+        if let Some(slot) = self.index.find(name) {
+            self.index.raise_age(slot, age_origin);
+        }
+    }
+
+    /// Sets the first child of the block's entry, written or not.
+    pub fn set_first_child(&mut self, name: BlockName, first_child: FirstChild) {
+        if let Some(slot) = self.index.find(name) {
+            self.index.get_mut(slot).info.first_child = first_child;
+        }
+    }
+
+    /// Removes the block's entry, written or not, and overwrites its key. Returns whether it had one.
+    pub fn remove(&mut self, name: BlockName) -> bool {
+        self.index.find(name).map(|slot| self.remove_entry(slot)).is_some()
+    }
+
+    /// Makes the blocks of `tenant`, or of one of its model versions, unreadable at once, also for the jobs in
+    /// flight. Returns their number. It visits no block: [`Self::run_maintenance`] overwrites the keys.
+    pub fn purge(&mut self, tenant: &str, model_version: Option<&str>) -> u64 {
+        self.index.purge(tenant, model_version)
+    }
+
+    /// Refuses all later offers and starts no further write. Reads continue.
+    pub fn stop_writes(&mut self) {
+        self.is_writable = false;
+    }
+
+    /// Stops writes, purges every tenant and overwrites every key, in one call.
+    pub fn close(&mut self) {
+        self.stop_writes();
+        self.index.erase_all();
+    }
+
+    /// Returns how long a further read of `tenant` would wait for the drive, at its recent rate.
+    pub fn estimate_read_wait(&self, drive_index: usize, tenant: &str, now: Timestamp) -> Duration {
+        let drive = &self.drives[drive_index];
+        drive.read_meter.estimate_wait(drive.reads.count_bytes_ahead(tenant), now)
+    }
+
+    /// Returns the parameters.
+    pub fn get_config(&self) -> &Config {
+        &self.config
+    }
+
+    /// Returns the totals.
+    pub fn get_counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// Returns a drive's health at the last [`Self::check_health`] or finished job.
+    pub fn get_drive_health(&self, drive_index: usize) -> DriveHealth {
+        self.drives[drive_index].monitor.health
+    }
+
+    /// Returns which of the tenant's blocks are written.
+    pub fn get_admission_mode(&self, tenant: &str) -> AdmissionMode {
+        self.admission.get_mode(tenant)
+    }
+
+    /// Returns the tenants that have entries, by name.
+    pub fn list_tenants(&self) -> Vec<(Arc<str>, TenantUsage)> {
+        self.index.iter_tenants().map(|(name, usage)| (name.clone(), usage)).collect()
+    }
+
+    /// Returns the number of entries, including purged ones whose keys are not yet overwritten.
+    pub fn count_entries(&self) -> usize {
+        self.index.count_entries()
+    }
+
+    /// Returns the memory that is charged against [`Config::index_bytes`].
+    pub fn count_index_bytes(&self) -> u64 {
+        self.index.count_memory_bytes()
+    }
+
+    pub(super) fn find_record(&self, name: BlockName, limits: TenantLimits) -> Option<u32> {
+        self.index.find(name).filter(|&slot| {
+            let entry = self.index.get(slot);
+            entry.stage == Stage::Stored && !limits.is_expired(entry.info.age_origin)
+        })
+    }
+
+    /// The only way in which an entry ends.
+    pub(super) fn remove_entry(&mut self, slot: u32) {
+        let entry = self.index.get(slot);
+        let drive = &mut self.drives[usize::from(entry.drive_index)];
+        if entry.stage == Stage::Queued {
+            self.admission.budget.add(self.index.count_record_bytes(slot));
+            self.index.unlink(&mut drive.write_queue, slot);
+        } else {
+            drive.log.remove_record(&mut self.index, slot);
+        }
+        self.index.remove(slot);
+    }
+
+    /// Returns the drive with the most records for its size.
+    pub(super) fn find_densest_drive(&self) -> usize {
+        let compute_density = |index: usize| {
+            let log = &self.drives[index].log;
+            log.record_count as f64 / log.layout.count_bytes() as f64
+        };
+        let indexes = 0..self.drives.len();
+        indexes
+            .max_by(|&left, &right| compute_density(left).total_cmp(&compute_density(right)))
+            .expect("a tier has a drive")
+    }
+
+    /// Removes the oldest records until an entry of a new namespace fits. Returns `false` if there are too few.
+    pub(super) fn free_index_memory(&mut self) -> bool {
+        while self.index.count_memory_bytes() + ENTRY_BYTES + PARTITION_BYTES > self.config.index_bytes {
+            let Some(slot) = self.drives[self.find_densest_drive()].log.find_oldest_record() else {
+                return false;
+            };
+            self.remove_entry(slot);
+            self.counters.evicted_blocks += 1;
+        }
+        true
+    }
+
+    /// Removes the tenant's oldest entry if its records exceed `max_bytes`. Returns whether it did.
+    pub(super) fn evict_above_quota(&mut self, tenant: &str, max_bytes: u64) -> bool {
+        if self.index.get_usage(tenant).record_bytes <= max_bytes {
+            return false;
+        }
+        self.remove_entry(self.index.find_oldest_of_tenant(tenant).expect("the tenant has entries"));
+        self.counters.quota_evictions += 1;
+        true
+    }
+}

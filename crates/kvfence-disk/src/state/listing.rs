@@ -1,0 +1,147 @@
+//! Listing the records in bounded steps, and rebuilding an index from such a list.
+
+use std::ops::Bound;
+
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use serde::{Deserialize, Serialize};
+
+use super::disk_state::DiskState;
+use super::index::Stage;
+use super::log::Log;
+use super::secrets::RecordSecret;
+use crate::block::{AgeOrigin, BlockInfo, BlockName};
+use crate::layout::DriveLayout;
+
+/// The progress of a listing. The default is its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ListCursor {
+    partition_slot: usize,
+    last_entry: Option<(AgeOrigin, u32)>,
+}
+
+/// A block that has a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListedBlock {
+    /// The block's key.
+    pub key: BlockKey,
+    /// The block's commit. It may be expired.
+    pub info: BlockInfo,
+    /// The segments that its drive has opened since the record's write or last use. A drain sorts by this.
+    pub idle_segment_count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LogSnapshot {
+    pub(crate) layout: DriveLayout,
+    sequences: Vec<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RecordSnapshot {
+    key: BlockKey,
+    pub(crate) info: BlockInfo,
+    drive_index: u8,
+    offset: u64,
+    last_use: u32,
+    secret: RecordSecret,
+}
+
+impl DiskState {
+    /// Returns at most `limit` further blocks of one namespace, oldest first, or `None` at the end. Purged blocks
+    /// are left out. So may be one that is added, or whose age is raised, during the listing.
+    pub fn list_blocks(
+        &self,
+        cursor: &mut ListCursor,
+        limit: usize,
+    ) -> Option<(Namespace, Vec<ListedBlock>)> {
+        let (namespace, slots) = self.list_slots(cursor, limit)?;
+        let describe_block = |slot| {
+            let entry = self.index.get(slot);
+            let log = &self.drives[usize::from(entry.drive_index)].log;
+            let idle_segment_count = log.sequence - entry.last_use.max(log.get_sequence(entry.offset));
+            ListedBlock { key: entry.key, info: entry.info, idle_segment_count }
+        };
+        Some((namespace.clone(), slots.into_iter().map(describe_block).collect()))
+    }
+
+    /// Like [`Self::list_blocks`], with each record's location and secret.
+    pub(crate) fn export_records(
+        &self,
+        cursor: &mut ListCursor,
+        limit: usize,
+    ) -> Option<(&Namespace, impl Iterator<Item = RecordSnapshot>)> {
+        let (namespace, slots) = self.list_slots(cursor, limit)?;
+        let export_record = |slot| {
+            let entry = self.index.get(slot);
+            RecordSnapshot {
+                key: entry.key,
+                info: entry.info,
+                drive_index: entry.drive_index,
+                offset: entry.offset,
+                last_use: entry.last_use,
+                secret: self.index.secrets.load(slot),
+            }
+        };
+        Some((namespace, slots.into_iter().map(export_record)))
+    }
+
+    pub(crate) fn export_logs(&self) -> Vec<LogSnapshot> {
+        assert!(!self.is_writable, "a later write could open a segment that the snapshot lists as free");
+        let logs = self.drives.iter().map(|drive| &drive.log);
+        logs.map(|log| LogSnapshot { layout: log.layout, sequences: log.list_sequences() }).collect()
+    }
+
+    /// Begins an import into a new state with the same layouts. The segments stay pinned while `import_records`
+    /// runs, and those without a record are freed afterwards.
+    pub(crate) fn import_logs<T>(
+        &mut self,
+        snapshots: &[LogSnapshot],
+        import_records: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let mut pins = Vec::new();
+        for (drive_index, (drive, snapshot)) in self.drives.iter_mut().zip(snapshots).enumerate() {
+            assert!(drive.log.sequence == 0 && drive.write_queue.length == 0, "the state is not new");
+            drive.log = Log::new(snapshot.layout, &snapshot.sequences);
+            for (segment_index, _) in (0..).zip(&snapshot.sequences).filter(|&(_, &sequence)| sequence > 0) {
+                pins.push((drive_index, drive.log.pin(segment_index * snapshot.layout.segment_bytes)));
+            }
+        }
+        let result = import_records(self);
+        pins.into_iter().for_each(|(drive_index, pin)| self.drives[drive_index].log.unpin(pin));
+        result
+    }
+
+    /// Adds a record, within [`Self::import_logs`]. A smaller index than the exporter's evicts as usual.
+    pub(crate) fn import_record(&mut self, namespace: &Namespace, record: &RecordSnapshot) {
+        assert!(self.free_index_memory(), "an empty index has room for one entry");
+        let drive_index = usize::from(record.drive_index);
+        let slot = self.index.insert(BlockName { namespace, key: &record.key }, record.info, drive_index);
+        self.index.secrets.store(slot, &record.secret);
+        let log = &mut self.drives[drive_index].log;
+        log.add_record(&mut self.index, slot, record.offset);
+        let entry = self.index.get_mut(slot);
+        (entry.stage, entry.last_use) = (Stage::Stored, record.last_use.min(log.sequence));
+    }
+
+    fn list_slots(&self, cursor: &mut ListCursor, limit: usize) -> Option<(&Namespace, Vec<u32>)> {
+        while cursor.partition_slot < self.index.partitions.capacity() {
+            if let Some(partition) =
+                self.index.partitions.get(cursor.partition_slot).filter(|partition| !partition.is_purged)
+            {
+                let range = (cursor.last_entry.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+                let entries: Vec<_> = partition.by_age.range(range).take(limit).copied().collect();
+                if let Some(&last_entry) = entries.last() {
+                    cursor.last_entry = Some(last_entry);
+                    let slots = entries.into_iter().map(|(_, slot)| slot);
+                    return Some((
+                        &partition.namespace,
+                        slots.filter(|&slot| self.index.get(slot).stage == Stage::Stored).collect(),
+                    ));
+                }
+            }
+            *cursor = ListCursor { partition_slot: cursor.partition_slot + 1, last_entry: None };
+        }
+        None
+    }
+}

@@ -1,0 +1,367 @@
+//! From an offer to a readable record.
+
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::message::CommitId;
+use kvfence_core::time::Timestamp;
+
+use super::admission::WriteCause;
+use super::disk_state::{DiskState, MAX_REMOVALS_PER_CALL};
+use super::health::Call;
+use super::index::{EntryId, Stage, compute_hash};
+use super::log::SegmentPin;
+use super::reclamation::Reclamation;
+use super::secrets::RecordSecret;
+use crate::block::{BlockInfo, BlockName, TenantLimits};
+use crate::layout::{PAGE_BYTES, compute_record_bytes};
+
+/// Small records are written together, up to this size.
+const BATCH_BYTES: u64 = PAGE_BYTES as u64;
+/// The write queues together hold at most this fraction of the index, so a stalled drive displaces few records.
+const QUEUE_SHARE_DIVISOR: usize = 4;
+/// Reclamation starts when less than this fraction of the index is free, so that used records are still copied.
+const INDEX_RESERVE_DIVISOR: u64 = 32;
+/// A full index that spans fewer segments loses single records instead, because one segment is too much of it.
+const MIN_INDEXED_SEGMENT_COUNT: usize = 8;
+
+/// The result of [`DiskState::offer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Offer {
+    /// The block will be written if it stays in memory until its turn.
+    Queued,
+    /// This commit already has an entry.
+    Present,
+    /// The tenant's admission mode or the write limit refuses the block.
+    OverBudget,
+    /// The block is expired, or does not fit its tenant's quota.
+    OverTenantLimit,
+    /// The record is larger than a segment of every drive.
+    TooLarge,
+    /// Writes are stopped, no drive is healthy, or the drive's queue is full.
+    Unavailable,
+}
+
+/// Where the bytes of a [`RecordWrite`] come from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecordSource {
+    /// A block in memory, to be encrypted under a new key. It must still have `commit_id`.
+    Memory {
+        /// The block's namespace.
+        namespace: Namespace,
+        /// The block's key.
+        key: BlockKey,
+        /// The commit that was offered.
+        commit_id: CommitId,
+    },
+    /// A record on the same drive, to be copied as it is.
+    Drive {
+        /// The offset of that record.
+        offset: u64,
+    },
+}
+
+/// What became of a [`RecordWrite`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteOutcome {
+    /// The drive has acknowledged every byte.
+    Written,
+    /// Nothing was attempted, for example because the block has left memory.
+    Skipped,
+    /// The drive has reported an error or a short count.
+    Failed,
+}
+
+/// One record of a [`WriteJob`].
+#[derive(Debug)]
+pub struct RecordWrite {
+    /// The source of the bytes.
+    pub source: RecordSource,
+    /// The size of the record.
+    pub record_bytes: usize,
+    /// The driver sets this. It begins as [`WriteOutcome::Skipped`].
+    pub outcome: WriteOutcome,
+    offset: u64,
+    id: EntryId,
+}
+
+impl RecordWrite {
+    /// The offset to write to.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+}
+
+/// Records that are adjacent on one drive. They are at most 2 MiB, or one record.
+#[derive(Debug)]
+#[must_use = "the segments stay pinned until DiskState::finish_write"]
+pub struct WriteJob {
+    records: Vec<RecordWrite>,
+    drive_index: usize,
+    pins: Vec<SegmentPin>,
+    call: Call,
+}
+
+impl WriteJob {
+    /// The records, by ascending offset.
+    pub fn records_mut(&mut self) -> &mut [RecordWrite] {
+        &mut self.records
+    }
+}
+
+/// The result of [`DiskState::poll_write`].
+#[derive(Debug)]
+#[must_use]
+pub enum WriteStep {
+    /// Run the job.
+    Write(WriteJob),
+    /// The call has done a bounded amount of work. Release the lock, and call again.
+    Yield,
+    /// There is nothing to do until another call changes the state.
+    Idle,
+}
+
+impl DiskState {
+    /// Offers a block that is in memory. The queue keeps its name and not its bytes. An entry of another commit of
+    /// the same name is removed, also if this one is refused.
+    pub fn offer(
+        &mut self,
+        name: BlockName,
+        info: BlockInfo,
+        cause: WriteCause,
+        limits: TenantLimits,
+        now: Timestamp,
+    ) -> Offer {
+        if let Some(slot) = self.index.find(name) {
+            if self.index.get(slot).info.commit_id == info.commit_id {
+                self.index.raise_age(slot, info.age_origin);
+                return Offer::Present;
+            }
+            self.remove_entry(slot);
+        }
+        match self.admit_block(name, &info, cause, limits, now) {
+            Ok(drive_index) => {
+                let slot = self.index.insert(name, info, drive_index);
+                self.index.link(&mut self.drives[drive_index].write_queue, slot);
+                Offer::Queued
+            }
+            Err(refusal) => {
+                self.counters.refused_blocks += 1;
+                refusal
+            }
+        }
+    }
+
+    /// Reports that a block has left memory. If it is still queued, its entry is removed and its budget returned.
+    pub fn cancel_write(&mut self, name: BlockName) {
+        if let Some(slot) = self.index.find(name).filter(|&slot| self.index.get(slot).stage == Stage::Queued)
+        {
+            self.remove_entry(slot);
+        }
+    }
+
+    /// Whether [`Self::poll_write`] may have something to do.
+    pub fn has_write_work(&self, drive_index: usize) -> bool {
+        let drive = &self.drives[drive_index];
+        self.is_writable
+            && drive.is_healthy()
+            && (drive.write_queue.length > 0 || !drive.reclamation.is_done())
+    }
+
+    /// Returns a drive's next write. Reclamation goes before new records, so its copies find an empty head.
+    pub fn poll_write(&mut self, drive_index: usize, now: Timestamp) -> WriteStep {
+        if !self.has_write_work(drive_index) {
+            return WriteStep::Idle;
+        }
+        self.admission.budget.advance(now);
+        let needs_reclamation = self.needs_reclamation(drive_index);
+        let drive = &mut self.drives[drive_index];
+        if needs_reclamation {
+            drive.reclamation = Reclamation::plan(&mut drive.log, &self.index, &mut self.admission);
+        }
+        if !drive.reclamation.removals.is_empty() {
+            let start = drive.reclamation.removals.len().saturating_sub(MAX_REMOVALS_PER_CALL);
+            drive.reclamation.removals.split_off(start).into_iter().for_each(|id| self.evict_if_present(id));
+            return WriteStep::Yield;
+        }
+        let records = match drive.write_queue.get_first() {
+            _ if !drive.reclamation.copies.is_empty() => self.take_copies(drive_index),
+            Some(slot) if drive.log.fits_in_head(self.index.count_record_bytes(slot)) => {
+                self.take_queued(drive_index)
+            }
+            // A victim with I/O in flight becomes free soon. Another victim would evict records for nothing.
+            _ if drive.log.open_segment() || !drive.log.has_victim() => Vec::new(),
+            _ => return WriteStep::Idle,
+        };
+        let Some(first) = records.first() else { return WriteStep::Yield };
+        let drive = &mut self.drives[drive_index];
+        let mut pins = vec![drive.log.pin(first.offset)];
+        if let RecordSource::Drive { offset } = first.source {
+            pins.push(drive.log.pin(offset));
+        }
+        WriteStep::Write(WriteJob { records, drive_index, pins, call: drive.monitor.begin_call(now) })
+    }
+
+    /// Takes the secret under which a block was encrypted. Returns `false` if the block was removed or purged
+    /// meanwhile, and need not be written.
+    pub fn store_secret(&mut self, record: &RecordWrite, secret: RecordSecret) -> bool {
+        let is_live = self.index.is_live(record.id);
+        if is_live {
+            assert_eq!(self.index.get(record.id.slot).stage, Stage::Writing, "a copy keeps its secret");
+            self.index.secrets.store(record.id.slot, &secret);
+        }
+        is_live
+    }
+
+    /// Lists each written record whose entry has been neither removed, replaced nor purged, and removes the others.
+    pub fn finish_write(&mut self, job: WriteJob, now: Timestamp) {
+        let has_outcome = |outcome| job.records.iter().any(|record| record.outcome == outcome);
+        let has_failed = has_outcome(WriteOutcome::Failed);
+        let has_succeeded = (has_failed || has_outcome(WriteOutcome::Written)).then_some(!has_failed);
+        self.counters.write_errors += u64::from(has_failed);
+        for record in job.records {
+            let is_copy = matches!(record.source, RecordSource::Drive { .. });
+            match record.outcome {
+                WriteOutcome::Written if is_copy => self.counters.copied_bytes += record.record_bytes as u64,
+                WriteOutcome::Written => self.counters.written_bytes += record.record_bytes as u64,
+                WriteOutcome::Skipped => self.admission.budget.add(record.record_bytes as u64),
+                WriteOutcome::Failed => {}
+            }
+            let slot = record.id.slot;
+            if record.outcome == WriteOutcome::Written && self.index.is_live(record.id) {
+                self.index.get_mut(slot).stage = Stage::Stored;
+                if is_copy {
+                    let log = &mut self.drives[job.drive_index].log;
+                    log.remove_record(&mut self.index, slot);
+                    log.add_record(&mut self.index, slot, record.offset);
+                }
+            } else if self.index.contains(record.id) {
+                self.remove_entry(slot);
+            }
+        }
+        let drive = &mut self.drives[job.drive_index];
+        job.pins.into_iter().for_each(|pin| drive.log.unpin(pin));
+        drive.monitor.end_call(job.call, has_succeeded, now);
+    }
+
+    /// Takes the record's bytes from the budget, makes room for its entry, and returns its drive.
+    fn admit_block(
+        &mut self,
+        name: BlockName,
+        info: &BlockInfo,
+        cause: WriteCause,
+        limits: TenantLimits,
+        now: Timestamp,
+    ) -> Result<usize, Offer> {
+        let record_bytes = compute_record_bytes(name.namespace.block_bytes) as u64;
+        let max_other_bytes = limits.quota_bytes.unwrap_or(u64::MAX).checked_sub(record_bytes);
+        let max_other_bytes =
+            max_other_bytes.filter(|_| !limits.is_expired(info.age_origin)).ok_or(Offer::OverTenantLimit)?;
+        let drive_index = self.select_drive(info.placement_hash, record_bytes)?;
+        let queue_limit = self.config.count_max_entries().div_ceil(QUEUE_SHARE_DIVISOR * self.drives.len());
+        if !self.is_writable || self.drives[drive_index].write_queue.length as usize >= queue_limit {
+            return Err(Offer::Unavailable);
+        }
+        if !self.admission.admit(name, record_bytes, cause, now) {
+            return Err(Offer::OverBudget);
+        }
+        let refusal = if (0..MAX_REMOVALS_PER_CALL)
+            .all(|_| self.evict_above_quota(&name.namespace.tenant, max_other_bytes))
+        {
+            Offer::OverTenantLimit
+        } else if !self.free_index_memory() {
+            Offer::Unavailable
+        } else {
+            return Ok(drive_index);
+        };
+        self.admission.budget.add(record_bytes);
+        Err(refusal)
+    }
+
+    /// Selects a healthy drive in proportion to its size. The blocks of one run share a drive, so a lost drive
+    /// breaks few prefixes.
+    fn select_drive(&self, placement_hash: u64, record_bytes: u64) -> Result<usize, Offer> {
+        let mut fitting = self
+            .drives
+            .iter()
+            .enumerate()
+            .filter(|(_, drive)| record_bytes <= drive.log.layout.segment_bytes);
+        let healthy = fitting.clone().filter(|(_, drive)| drive.is_healthy());
+        let mut sizes = healthy.map(|(index, drive)| (index, drive.log.layout.count_bytes()));
+        let total_bytes = sizes.clone().map(|(_, size)| size).sum();
+        let Some(mut point) = compute_hash(self.config.seed, placement_hash).checked_rem(total_bytes) else {
+            return Err(if fitting.next().is_some() { Offer::Unavailable } else { Offer::TooLarge });
+        };
+        let selected = sizes.find(|&(_, size)| point.checked_sub(size).map(|rest| point = rest).is_none());
+        Ok(selected.expect("the point is below the total size").0)
+    }
+
+    fn needs_reclamation(&self, drive_index: usize) -> bool {
+        let drive = &self.drives[drive_index];
+        let free_index_bytes = self.config.index_bytes - self.index.count_memory_bytes();
+        let is_index_full = free_index_bytes < self.config.index_bytes / INDEX_RESERVE_DIVISOR
+            && drive.log.count_used_segments() >= MIN_INDEXED_SEGMENT_COUNT;
+        !drive.log.has_victim()
+            && drive.reclamation.is_done()
+            && (!drive.log.has_free_segment() || is_index_full && self.find_densest_drive() == drive_index)
+    }
+
+    fn evict_if_present(&mut self, id: EntryId) {
+        if self.index.contains(id) {
+            self.counters.evicted_blocks += u64::from(self.index.is_live(id));
+            self.remove_entry(id.slot);
+        }
+    }
+
+    /// Allocates the head's next bytes to the first planned copies.
+    fn take_copies(&mut self, drive_index: usize) -> Vec<RecordWrite> {
+        let (mut records, mut batch_bytes) = (Vec::new(), 0);
+        while let Some(&(id, record_bytes)) = self.drives[drive_index].reclamation.copies.last() {
+            let drive = &mut self.drives[drive_index];
+            batch_bytes += record_bytes;
+            let fits = drive.log.fits_in_head(record_bytes);
+            if !records.is_empty() && (batch_bytes > BATCH_BYTES || !fits) {
+                break;
+            }
+            drive.reclamation.copies.pop();
+            if self.index.is_live(id) && (fits || drive.log.open_segment()) {
+                let source = RecordSource::Drive { offset: self.index.get(id.slot).offset };
+                records.push(create_write(id, source, drive.log.allocate(record_bytes), record_bytes));
+            } else {
+                self.admission.budget.add(record_bytes);
+                self.evict_if_present(id);
+                break;
+            }
+        }
+        records
+    }
+
+    /// Allocates the head's next bytes to the first queued entries.
+    fn take_queued(&mut self, drive_index: usize) -> Vec<RecordWrite> {
+        let (mut records, mut batch_bytes) = (Vec::new(), 0);
+        while let Some(slot) = self.drives[drive_index].write_queue.get_first() {
+            let drive = &mut self.drives[drive_index];
+            let (id, record_bytes) = (self.index.get_id(slot), self.index.count_record_bytes(slot));
+            batch_bytes += record_bytes;
+            if !records.is_empty() && (batch_bytes > BATCH_BYTES || !drive.log.fits_in_head(record_bytes)) {
+                break;
+            }
+            if !self.index.is_live(id) {
+                self.remove_entry(slot);
+                break;
+            }
+            let offset = drive.log.allocate(record_bytes);
+            self.index.unlink(&mut drive.write_queue, slot);
+            drive.log.add_record(&mut self.index, slot, offset);
+            let namespace = self.index.get_partition(slot).namespace.clone();
+            let entry = self.index.get_mut(slot);
+            entry.stage = Stage::Writing;
+            let source = RecordSource::Memory { namespace, key: entry.key, commit_id: entry.info.commit_id };
+            records.push(create_write(id, source, offset, record_bytes));
+        }
+        records
+    }
+}
+
+fn create_write(id: EntryId, source: RecordSource, offset: u64, record_bytes: u64) -> RecordWrite {
+    RecordWrite { source, record_bytes: record_bytes as usize, outcome: WriteOutcome::Skipped, offset, id }
+}
