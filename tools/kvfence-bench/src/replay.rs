@@ -16,7 +16,7 @@ use kvfence_replay::cpu::{count_cores, read_memory_bytes};
 use kvfence_replay::{
     Backend, BufferPool, KvfenceBackend, Replay, Report, Schedule, Statistics, Verification,
 };
-use kvfence_standin::Request;
+use kvfence_standin::{InfiniteCache, Request, RequestStream};
 use serde::{Deserialize, Serialize};
 
 use crate::peers::{AsyncMemcached, Protocol, ShardedBackend, SharedLru};
@@ -55,7 +55,7 @@ pub struct ReplayOptions {
     /// How much of each hit is compared with the stand-in state
     #[arg(long, default_value = "full")]
     verify: Verification,
-    /// Store all prompts of the workload before the run
+    /// Store the workload's prompts or open sessions before the run
     #[arg(long, conflicts_with = "trace")]
     prefill: bool,
     /// Leading share of the run that the rates and latencies leave out, such as 0.2 or 20%
@@ -135,6 +135,8 @@ pub(crate) struct Job {
     /// Requests that only store.
     pub prefill: Vec<Request>,
     pub schedule: Schedule,
+    /// The blocks of each scheduled request that an infinite cache would miss. It is empty if they are unknown.
+    pub first_seen_blocks: Vec<usize>,
     pub process_count: usize,
     /// Whether later jobs may need more buffers than this one.
     pub has_successors: bool,
@@ -143,7 +145,13 @@ pub(crate) struct Job {
 impl Job {
     /// Returns the job of a single process that only runs `schedule`.
     pub fn new(schedule: Schedule) -> Self {
-        Self { prefill: Vec::new(), schedule, process_count: 1, has_successors: false }
+        Self {
+            prefill: Vec::new(),
+            schedule,
+            first_seen_blocks: Vec::new(),
+            process_count: 1,
+            has_successors: false,
+        }
     }
 }
 
@@ -196,8 +204,16 @@ pub fn run_replay(options: ReplayOptions) -> anyhow::Result<ExitCode> {
 impl ReplayOptions {
     fn load_job(&self) -> anyhow::Result<Job> {
         let is_selected = |request: &Request| self.shard.is_none_or(|shard| shard.contains(request.client));
-        let requests = self.workload.load_requests()?.filter(is_selected);
-        let requests: Vec<Request> = requests.take(MAX_REQUEST_COUNT + 1).collect();
+        // The model sees the requests of every shard, because the clients share one cache.
+        let mut infinite_cache = InfiniteCache::default();
+        let mut select_requests = |requests: RequestStream| -> (Vec<Request>, Vec<usize>) {
+            let counted = requests.map(|request| (infinite_cache.count_first_seen_blocks(&request), request));
+            let selected = counted.filter(|(_, request)| is_selected(request)).take(MAX_REQUEST_COUNT + 1);
+            selected.map(|(block_count, request)| (request, block_count)).unzip()
+        };
+        let prefill =
+            if self.prefill { select_requests(self.workload.load_prefill()?).0 } else { Vec::new() };
+        let (requests, first_seen_blocks) = select_requests(self.workload.load_requests()?);
         ensure!(requests.len() <= MAX_REQUEST_COUNT, "the run has more than {MAX_REQUEST_COUNT} requests");
         ensure!(!requests.is_empty(), "no request arrives within --duration");
         let mut schedule = Schedule {
@@ -206,14 +222,10 @@ impl ReplayOptions {
             compute_time_per_block: self.compute_time_per_block,
             ..Schedule::new(requests)
         };
-        let mut prefill = Vec::new();
-        if let Some(workload) = self.workload.get_tellwick() {
+        if self.workload.workload.is_some() {
             schedule.duration = self.workload.duration.unwrap_or(WorkloadOptions::DEFAULT_DURATION);
-            if self.prefill {
-                prefill.extend(workload.generate_prefill()?.filter(is_selected));
-            }
         }
-        Ok(Job { prefill, ..Job::new(schedule) })
+        Ok(Job { prefill, first_seen_blocks, ..Job::new(schedule) })
     }
 
     fn build_client_config(&self) -> anyhow::Result<ClientConfig> {
@@ -337,7 +349,7 @@ fn run_job(
         );
     }
     wait_for_start()?;
-    let mut statistics = replay.run_schedule(&job.schedule)?;
+    let mut statistics = replay.run_schedule_with_baseline(&job.schedule, &job.first_seen_blocks)?;
     statistics.deadline_violations += prefill.deadline_violations;
     Ok(statistics)
 }
@@ -351,8 +363,10 @@ fn split_job(job: Job, client_ids: &BTreeSet<u64>, process_count: usize) -> Vec<
     for request in job.prefill {
         jobs[process_indexes[&request.client]].prefill.push(request);
     }
-    for request in job.schedule.requests {
-        jobs[process_indexes[&request.client]].schedule.requests.push(request);
+    for (request, block_count) in job.schedule.requests.into_iter().zip(job.first_seen_blocks) {
+        let job = &mut jobs[process_indexes[&request.client]];
+        job.schedule.requests.push(request);
+        job.first_seen_blocks.push(block_count);
     }
     jobs
 }

@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use kvfence_standin::{BLOCK_TOKENS, Request, RequestStream, Tellwick, TraceFormat, read_trace};
+use kvfence_standin::{Agents, BLOCK_TOKENS, Request, RequestStream, Tellwick, TraceFormat, read_trace};
 
 /// A built-in workload.
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum WorkloadName {
     /// Prompts of 8k to 32k tokens with Zipf popularity, unique tails and Poisson arrivals
     Tellwick,
+    /// Sessions of coding agents and of chat, with pauses from seconds to hours
+    Agents,
 }
 
 /// A trace file or a built-in workload.
@@ -22,14 +24,14 @@ pub struct WorkloadOptions {
     /// JSON Lines trace to read
     #[arg(long, value_name = "FILE", required_unless_present = "workload", conflicts_with_all = [
         "workload", "scale", "clients", "prompts", "rate", "unique_fraction", "zipf_exponent",
-        "shared_leading_blocks",
+        "shared_leading_blocks", "single_use_rate",
     ])]
     pub trace: Option<PathBuf>,
     /// Format of the trace: kvfence or mooncake
     #[arg(long, value_name = "FORMAT", default_value = "kvfence", conflicts_with = "workload")]
     pub trace_format: TraceFormat,
-    /// Divides the arrival times of the trace
-    #[arg(long, value_name = "F", default_value_t = 1.0, conflicts_with = "workload")]
+    /// Divides the arrival times of the trace, or of the workload agents
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
     pub speed: f64,
     /// Built-in workload
     #[arg(long, value_name = "NAME")]
@@ -46,9 +48,12 @@ pub struct WorkloadOptions {
     /// Number of shared prompts; overrides --scale
     #[arg(long, value_name = "N")]
     pub prompts: Option<usize>,
-    /// Block lookups per second; overrides --scale
+    /// Block lookups per second, before --speed; overrides --scale
     #[arg(long, value_name = "N")]
     pub rate: Option<f64>,
+    /// For agents: further blocks per second, before --speed, from tenants that never reuse one
+    #[arg(long, value_name = "N")]
+    pub single_use_rate: Option<f64>,
     /// Share of the requested blocks that are in unique tails [default: 4/30]
     #[arg(long, value_name = "F")]
     pub unique_fraction: Option<f64>,
@@ -73,9 +78,9 @@ impl WorkloadOptions {
     /// The length of a built-in workload without `--duration`.
     pub const DEFAULT_DURATION: Duration = Duration::from_secs(30);
 
-    /// Returns the parameters of the built-in workload, if one is selected.
+    /// Returns the parameters of `tellwick`, if that is selected.
     pub fn get_tellwick(&self) -> Option<Tellwick> {
-        let WorkloadName::Tellwick = self.workload?;
+        self.workload.filter(|&name| name == WorkloadName::Tellwick)?;
         let scaled = Tellwick::new(self.scale, self.seed);
         Some(Tellwick {
             client_count: self.clients.unwrap_or(scaled.client_count),
@@ -90,10 +95,57 @@ impl WorkloadOptions {
         })
     }
 
+    fn get_agents(&self) -> Option<Agents> {
+        self.workload.filter(|&name| name == WorkloadName::Agents)?;
+        let scaled = Agents::new(self.scale, self.seed);
+        Some(Agents {
+            client_count: self.clients.unwrap_or(scaled.client_count),
+            lookups_per_second: self.rate.unwrap_or(scaled.lookups_per_second),
+            single_use_blocks_per_second: self.single_use_rate.unwrap_or(0.0),
+            speed: self.speed,
+            deadline: self.deadline.unwrap_or(scaled.deadline),
+            ..scaled
+        })
+    }
+
+    /// Refuses the flags that the selected workload would ignore.
+    fn check_flags(&self) -> anyhow::Result<()> {
+        let flags = match self.workload {
+            None => vec![],
+            Some(WorkloadName::Tellwick) => {
+                vec![("speed", self.speed != 1.0), ("single-use-rate", self.single_use_rate.is_some())]
+            }
+            Some(WorkloadName::Agents) => vec![
+                ("prompts", self.prompts.is_some()),
+                ("unique-fraction", self.unique_fraction.is_some()),
+                ("zipf-exponent", self.zipf_exponent != 1.0),
+                ("shared-leading-blocks", self.shared_leading_blocks != 0),
+                ("request-seed", self.request_seed.is_some()),
+            ],
+        };
+        flags.into_iter().try_for_each(|(name, is_set)| {
+            ensure!(!is_set, "--{name} cannot be used with this --workload");
+            Ok(())
+        })
+    }
+
+    /// Returns the requests that store the built-in workload's prompts or open sessions.
+    pub fn load_prefill(&self) -> anyhow::Result<RequestStream> {
+        Ok(match self.get_agents() {
+            Some(workload) => workload.generate_prefill()?,
+            None => self.get_tellwick().context("--prefill needs --workload")?.generate_prefill()?,
+        })
+    }
+
     /// Returns the selected requests. A trace is read and validated completely first.
     pub fn load_requests(&self) -> anyhow::Result<RequestStream> {
+        self.check_flags()?;
+        let duration = self.duration.unwrap_or(Self::DEFAULT_DURATION);
         if let Some(workload) = self.get_tellwick() {
-            return Ok(workload.generate_requests(self.duration.unwrap_or(Self::DEFAULT_DURATION))?);
+            return Ok(workload.generate_requests(duration)?);
+        }
+        if let Some(workload) = self.get_agents() {
+            return Ok(workload.generate_requests(duration)?);
         }
         let path = self.trace.as_ref().context("expected --trace or --workload")?;
         let speed = self.speed;

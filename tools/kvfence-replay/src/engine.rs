@@ -175,6 +175,16 @@ impl Replay {
 
     /// Starts each request at its arrival time, whether or not earlier ones have ended.
     pub fn run_schedule(&self, schedule: &Schedule) -> anyhow::Result<Statistics> {
+        self.run_schedule_with_baseline(schedule, &[])
+    }
+
+    /// Like [`Self::run_schedule`], and measures the amplification. `first_seen_blocks` has each request's result of
+    /// [`InfiniteCache`](kvfence_standin::InfiniteCache), which must also have seen the other processes' requests.
+    pub fn run_schedule_with_baseline(
+        &self,
+        schedule: &Schedule,
+        first_seen_blocks: &[usize],
+    ) -> anyhow::Result<Statistics> {
         let Schedule { duration, warmup_fraction, interval, compute_time_per_block, .. } = *schedule;
         ensure!(
             (0.0..1.0).contains(&warmup_fraction),
@@ -194,9 +204,15 @@ impl Replay {
         let mut tasks = JoinSet::new();
         let start = Instant::now();
         let sleep_until = |time: Duration| thread::sleep(time.saturating_sub(start.elapsed()));
+        let mut baseline = first_seen_blocks.iter().copied();
         let mut dispatch_requests = |requests: &[Request]| {
             for request in requests {
-                let prepared = PreparedRequest { compute_time_per_block, ..self.prepare_request(request) };
+                let first_seen_blocks = baseline.next().unwrap_or(0);
+                let prepared = PreparedRequest {
+                    compute_time_per_block,
+                    first_seen_blocks,
+                    ..self.prepare_request(request)
+                };
                 while let Some(result) = tasks.try_join_next() {
                     result?;
                 }
@@ -250,6 +266,7 @@ impl Replay {
             client: self.clients.lock()[&request.client].clone(),
             request: request.clone(),
             compute_time_per_block: Duration::ZERO,
+            first_seen_blocks: 0,
         }
     }
 

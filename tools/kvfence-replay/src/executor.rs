@@ -35,6 +35,7 @@ pub(crate) struct PreparedRequest {
     pub identity: Identity,
     pub client: Arc<dyn CacheClient>,
     pub compute_time_per_block: Duration,
+    pub first_seen_blocks: usize,
 }
 
 impl PreparedRequest {
@@ -70,6 +71,7 @@ impl Executor {
         let arrival_time = start + arrival;
         let cancel_at = cancel_after.map(|delay| arrival_time + delay);
         let mut record = RequestRecord { dispatch_delay: arrival_time.elapsed(), ..RequestRecord::default() };
+        record.first_seen_blocks = prepared.first_seen_blocks;
         let block_count = prepared.request.count_blocks() - prepared.request.engine_blocks;
         let buffers = tokio::time::timeout(deadline, self.pool.acquire_buffers(block_count)).await;
         record.buffer_wait = arrival_time.elapsed() - record.dispatch_delay;

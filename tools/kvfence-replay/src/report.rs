@@ -31,6 +31,10 @@ pub struct Report {
     pub measured_seconds: f64,
     /// Prefix blocks over requested blocks.
     pub prefix_hit_rate: f64,
+    /// The blocks that were not in a prefix, over those that an infinite cache would have missed. It is 0 if that
+    /// cache would have missed none, or the run does not know.
+    #[serde(default)]
+    pub amplification: f64,
     /// Prefix blocks that a host cache served, over all prefix blocks.
     #[serde(default)]
     pub host_cache_share: f64,
@@ -112,6 +116,11 @@ impl Counts {
         divide(self.prefix_blocks as f64, self.requested_blocks as f64)
     }
 
+    /// See [`Report::amplification`].
+    pub fn compute_amplification(&self) -> f64 {
+        divide((self.requested_blocks - self.prefix_blocks) as f64, self.first_seen_blocks as f64)
+    }
+
     /// Returns the prefix blocks that a host cache served over all prefix blocks, or 0 without any.
     pub fn compute_host_cache_share(&self) -> f64 {
         divide(self.cached_blocks as f64, self.prefix_blocks as f64)
@@ -152,6 +161,7 @@ impl Statistics {
             deadline_violations: self.deadline_violations,
             deadline_violations_without_core: self.deadline_violations_without_core,
             measured_seconds: seconds,
+            amplification: counts.compute_amplification(),
             host_cache_share: counts.compute_host_cache_share(),
             prefix_hit_rate: counts.compute_prefix_hit_rate(),
             restore_ms: counts.restore_latency.compute_percentiles(),
@@ -195,6 +205,8 @@ fn format_statuses(statuses: &StatusCounts) -> String {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let server_cpu = self.server_cpu_seconds_per_gb.map(|value| format!(", servers {value:.3}"));
+        let amplification =
+            (self.amplification > 0.0).then(|| format!("; amplification {:.3}", self.amplification));
         let rows = [
             (
                 "requests",
@@ -206,7 +218,10 @@ impl fmt::Display for Report {
             ("wrong hits", format!("{} of {} compared", self.wrong_hits, self.verified_hits)),
             ("deadline violations", self.deadline_violations.to_string()),
             ("  without a core", self.deadline_violations_without_core.to_string()),
-            ("prefix hit rate", format!("{:.1}%", self.prefix_hit_rate * 100.0)),
+            (
+                "prefix hit rate",
+                format!("{:.1}%{}", self.prefix_hit_rate * 100.0, amplification.unwrap_or_default()),
+            ),
             ("restore", self.restore_ms.to_string()),
             ("  dispatch delay", self.dispatch_delay_ms.to_string()),
             ("  buffer wait", self.buffer_wait_ms.to_string()),

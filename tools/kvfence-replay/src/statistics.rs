@@ -22,6 +22,7 @@ pub(crate) struct RequestRecord {
     pub restore_latency: Option<Duration>,
     pub restore_blocks: Vec<BlockResult>,
     pub prefix_blocks: usize,
+    pub first_seen_blocks: usize,
     /// The time that the blocks behind the prefix take to compute.
     pub compute_time: Duration,
     pub store_duration: Option<Duration>,
@@ -40,6 +41,9 @@ pub struct Counts {
     pub requested_blocks: u64,
     /// Leading hits.
     pub prefix_blocks: u64,
+    /// Requested blocks that an infinite cache would have missed, if the run knows them.
+    #[serde(default)]
+    pub first_seen_blocks: u64,
     /// Leading hits that a host cache served.
     #[serde(default)]
     pub cached_blocks: u64,
@@ -67,6 +71,7 @@ impl Counts {
         self.requests += 1;
         self.requested_blocks += record.restore_blocks.len() as u64;
         self.prefix_blocks += record.prefix_blocks as u64;
+        self.first_seen_blocks += record.first_seen_blocks as u64;
         let (prefix, remainder) = record.restore_blocks.split_at(record.prefix_blocks);
         self.cached_blocks += prefix.iter().filter(|&&block| block == BlockResult::CACHED_HIT).count() as u64;
         self.truncated_restores +=
@@ -91,6 +96,7 @@ impl Counts {
         self.truncated_restores += other.truncated_restores;
         self.requested_blocks += other.requested_blocks;
         self.prefix_blocks += other.prefix_blocks;
+        self.first_seen_blocks += other.first_seen_blocks;
         self.offered_blocks += other.offered_blocks;
         self.accepted_blocks += other.accepted_blocks;
         self.committed_blocks += other.committed_blocks;

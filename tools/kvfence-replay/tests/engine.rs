@@ -141,6 +141,26 @@ fn request_without_a_buffer_by_its_deadline_is_a_timeout() {
 }
 
 #[test]
+fn amplification_covers_the_measured_requests_of_all_processes() {
+    let run_requests = |first_seen_blocks: &[usize]| {
+        let create_other = |id, request: Request| Request {
+            segments: vec![TokenSegment { id, token_count: 256 }],
+            ..request
+        };
+        let cancelled = Request { cancel_after: Some(Duration::ZERO), ..create_request(30, 1) };
+        let requests =
+            vec![create_other(2, create_request(0, 1)), create_other(3, cancelled), create_request(50, 9)];
+        let replay = create_replay(Defect::None, Verification::Sampled, 3, 16);
+        replay.run_schedule_with_baseline(&Schedule::new(requests), first_seen_blocks).unwrap()
+    };
+    let mut statistics = run_requests(&[1, 1, 2]);
+    assert_eq!(statistics.build_report().amplification, 3.0);
+    statistics.merge(&run_requests(&[1, 1, 6]));
+    assert_eq!(statistics.build_report().amplification, 1.5);
+    assert_eq!(run_requests(&[]).build_report().amplification, 0.0);
+}
+
+#[test]
 fn statistics_merge_after_serialization() {
     let replay = create_replay(Defect::None, Verification::Sampled, 3, 16);
     let mut statistics = replay.run_schedule(&Schedule::new(vec![create_request(0, 4)])).unwrap();

@@ -14,6 +14,8 @@
 //! assert!(seeds[0].matches_block(&block) && !seeds[1].matches_block(&block));
 //! ```
 
+mod agents;
+mod infinite_cache;
 mod lru;
 mod pattern;
 mod request;
@@ -22,6 +24,8 @@ mod streams;
 mod tellwick;
 mod trace;
 
+pub use agents::Agents;
+pub use infinite_cache::InfiniteCache;
 pub use lru::LruModel;
 pub use pattern::Pattern;
 pub use request::{Request, RequestStream, TokenSegment};

@@ -182,7 +182,7 @@ impl Tellwick {
     }
 
     fn validate(&self) -> Result<(), WorkloadError> {
-        let parameters = [
+        check_parameters([
             ("the number of lookups per second", self.lookups_per_second, 0.001..=MAX_LOOKUPS_PER_SECOND),
             ("the client count", self.client_count as f64, 1.0..=MAX_CLIENT_COUNT),
             ("the prompt count", self.prompt_count as f64, 1.0..=MAX_PROMPT_COUNT),
@@ -193,14 +193,20 @@ impl Tellwick {
                 self.shared_leading_blocks as f64,
                 0.0..=MAX_SHARED_BLOCKS,
             ),
-        ];
-        match parameters.into_iter().find(|(_, value, range)| !range.contains(value)) {
-            Some((name, value, range)) => Err(WorkloadError { name, value, range }),
-            None => Ok(()),
-        }
+        ])
     }
 }
 
-fn select_value(range: &RangeInclusive<usize>, hash: u64) -> usize {
+/// Checks that each named value is in its range.
+pub(crate) fn check_parameters(
+    parameters: impl IntoIterator<Item = (&'static str, f64, RangeInclusive<f64>)>,
+) -> Result<(), WorkloadError> {
+    match parameters.into_iter().find(|(_, value, range)| !range.contains(value)) {
+        Some((name, value, range)) => Err(WorkloadError { name, value, range }),
+        None => Ok(()),
+    }
+}
+
+pub(crate) fn select_value(range: &RangeInclusive<usize>, hash: u64) -> usize {
     range.start() + hash as usize % (range.end().saturating_sub(*range.start()) + 1)
 }
