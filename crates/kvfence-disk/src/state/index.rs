@@ -118,7 +118,10 @@ impl Index {
         assert!(key_memory.len() >= config.count_key_bytes(), "key_memory is smaller than count_key_bytes");
         Self {
             entries: Slab::with_capacity(config.count_max_entries()),
-            shards: vec![HashTable::new(); SHARD_COUNT],
+            // Growing a table reads and hashes every entry again, which would slow down an import.
+            shards: (0..SHARD_COUNT)
+                .map(|_| HashTable::with_capacity(config.count_max_entries() / SHARD_COUNT))
+                .collect(),
             secrets: SecretSlab(key_memory),
             partitions: Slab::new(),
             tenants: BTreeMap::new(),
