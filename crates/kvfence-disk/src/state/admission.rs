@@ -1,8 +1,9 @@
 //! Which blocks are written when the demand exceeds the write limit.
 //!
-//! Refusing at random would put holes into every prefix, so whole tenants are restricted. First goes the tenant with
-//! the lowest share of blocks whose first reuse comes after they left memory: only those need a write at their
-//! commit. That share is learned from a sample of the keys, refused ones included.
+//! Refusing at random would put holes into every prefix, so whole tenants are restricted to writes on second use.
+//! That changes nothing for a block that is reused while in memory. Of the other blocks, it saves the write of each
+//! one that is never reused, and loses a hit on each one that is reused late. So the tenant with the lowest share of
+//! late reuses among those blocks goes first. The share is learned from a sample of the keys, refused ones included.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -57,13 +58,14 @@ struct TenantDemand {
     first_use_bytes: f64,
     second_use_bytes: f64,
     sample_count: f64,
+    early_reuse_count: f64,
     late_reuse_count: f64,
 }
 
 impl TenantDemand {
     /// The prior of one half keeps a tenant with few samples, which writes little, from going first.
     fn estimate_late_reuse_share(&self) -> f64 {
-        (self.late_reuse_count + 0.5) / (self.sample_count + 1.0)
+        (self.late_reuse_count + 0.5) / ((self.sample_count - self.early_reuse_count).max(0.0) + 1.0)
     }
 }
 
@@ -163,10 +165,9 @@ impl Admission {
 
     pub(super) fn record_use(&mut self, name: BlockName, is_in_memory: bool) {
         if self.samples.remove(&compute_hash(self.seed, name)).is_some()
-            && !is_in_memory
             && let Some(tenant) = self.tenants.get_mut(&compute_hash(self.seed, &*name.namespace.tenant))
         {
-            tenant.late_reuse_count += 1.0;
+            *if is_in_memory { &mut tenant.early_reuse_count } else { &mut tenant.late_reuse_count } += 1.0;
         }
     }
 
@@ -218,6 +219,7 @@ impl Admission {
             tenant.first_use_bytes *= DEMAND_DECAY;
             tenant.second_use_bytes *= DEMAND_DECAY;
             tenant.sample_count *= reuse_decay;
+            tenant.early_reuse_count *= reuse_decay;
             tenant.late_reuse_count *= reuse_decay;
         }
         self.allowed_bytes *= DEMAND_DECAY;

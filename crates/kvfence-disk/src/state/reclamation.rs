@@ -6,12 +6,18 @@ use super::admission::Admission;
 use super::index::{EntryId, Index, Stage};
 use super::log::Log;
 
+/// Unused credit is kept up to this fraction of the drive. One long prompt can fill whole segments, and a limit for
+/// each segment would cut it.
+const CREDIT_DIVISOR: u64 = 16;
+
 /// The work that remains for a drive's victim segment.
 #[derive(Default)]
 pub(super) struct Reclamation {
     pub(super) removals: Vec<EntryId>,
     /// Each with the bytes that it has taken from the budget. The last one is copied first.
     pub(super) copies: Vec<(EntryId, u64)>,
+    /// The bytes that may be copied. Each victim adds half a segment.
+    credit_bytes: u64,
 }
 
 impl Reclamation {
@@ -19,33 +25,40 @@ impl Reclamation {
         self.removals.is_empty() && self.copies.is_empty()
     }
 
-    /// Selects a victim, and keeps its records that were used in the last half of the log's lifetime, up to half a
-    /// segment. The most recent go first, and then the shallowest, because a block is useless without its parent.
-    pub(super) fn plan(log: &mut Log, index: &Index, admission: &mut Admission) -> Self {
-        let mut plan = Self::default();
-        let Some((victim_sequence, records)) = log.select_victim() else { return plan };
-        let min_last_use = victim_sequence.midpoint(log.sequence);
+    /// Selects a victim, and keeps its records that were used in the last half of the log's lifetime. That window
+    /// shrinks with the available budget, because a copy of a long-idle record is worth less than a new record.
+    /// `journal/disk-log.md` compares other windows.
+    ///
+    /// On average, at most half of a segment is copied. At that limit the most recent records go first, and then the
+    /// shallowest, because a block is useless without its parent.
+    pub(super) fn plan(&mut self, log: &mut Log, index: &Index, admission: &mut Admission) {
+        assert!(self.is_done(), "the previous victim has work left");
+        let Some((victim_sequence, records)) = log.select_victim() else { return };
+        let level = admission.budget.compute_level();
+        let window = (f64::from(log.sequence - victim_sequence) * level * level / 2.0).round() as u32;
+        // The head has just been opened, so even a record in constant use has an earlier sequence number.
+        let min_last_use = (log.sequence - window.max(1)).max(victim_sequence);
+        let max_credit_bytes = log.layout.count_bytes() / CREDIT_DIVISOR;
+        self.credit_bytes = self.credit_bytes.min(max_credit_bytes) + log.layout.segment_bytes / 2;
         let mut candidates = Vec::new();
         for slot in index.iter_list(&records) {
             let (entry, id) = (index.get(slot), index.get_id(slot));
             if entry.stage == Stage::Stored && entry.last_use >= min_last_use && index.is_live(id) {
                 candidates.push((Reverse(entry.last_use), entry.info.position, id));
             } else {
-                plan.removals.push(id);
+                self.removals.push(id);
             }
         }
         candidates.sort_unstable();
-        let mut candidate_bytes = 0;
         for (_, _, id) in candidates {
             let record_bytes = index.count_record_bytes(id.slot);
-            candidate_bytes += record_bytes;
-            if candidate_bytes <= log.layout.segment_bytes / 2 && admission.admit_copy(record_bytes) {
-                plan.copies.push((id, record_bytes));
+            if record_bytes <= self.credit_bytes && admission.admit_copy(record_bytes) {
+                self.credit_bytes -= record_bytes;
+                self.copies.push((id, record_bytes));
             } else {
-                plan.removals.push(id);
+                self.removals.push(id);
             }
         }
-        plan.copies.reverse();
-        plan
+        self.copies.reverse();
     }
 }

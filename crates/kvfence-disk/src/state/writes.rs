@@ -10,7 +10,6 @@ use super::disk_state::{DiskState, MAX_REMOVALS_PER_CALL};
 use super::health::Call;
 use super::index::{EntryId, Stage, compute_hash};
 use super::log::SegmentPin;
-use super::reclamation::Reclamation;
 use super::secrets::RecordSecret;
 use crate::block::{BlockInfo, BlockName, TenantLimits};
 use crate::layout::{PAGE_BYTES, compute_record_bytes};
@@ -176,7 +175,7 @@ impl DiskState {
         let needs_reclamation = self.needs_reclamation(drive_index);
         let drive = &mut self.drives[drive_index];
         if needs_reclamation {
-            drive.reclamation = Reclamation::plan(&mut drive.log, &self.index, &mut self.admission);
+            drive.reclamation.plan(&mut drive.log, &self.index, &mut self.admission);
         }
         if !drive.reclamation.removals.is_empty() {
             let start = drive.reclamation.removals.len().saturating_sub(MAX_REMOVALS_PER_CALL);

@@ -145,3 +145,26 @@ fn moves_leave_half_of_the_burst_and_cancelled_writes_cost_nothing() {
     }
     assert!(fixture.start_write(0).is_none());
 }
+
+/// Restricting "early" would lose a tenth of its blocks and save no write, because the others are written on reuse.
+#[test]
+fn a_tenant_whose_blocks_are_all_reused_goes_after_one_with_more_late_reuses() {
+    let mut traffic = Traffic::new(1);
+    let fixture = &mut traffic.fixture;
+    for number in 0.. {
+        // The first 3,000 steps are within the limit.
+        fixture.advance_time(Duration::from_millis(if number < 3000 { 1300 } else { 1000 }));
+        let [early, mixed] = ["early", "mixed"].map(|tenant| Block::new(tenant, number));
+        let offers = [fixture.offer(&early), fixture.offer(&mixed)];
+        assert_eq!(offers[0], Offer::Queued);
+        if offers[1] != Offer::Queued {
+            break;
+        }
+        fixture.state.record_use(early.name(), number % 10 > 0);
+        if number % 2 == 0 {
+            fixture.state.record_use(mixed.name(), false);
+        }
+        fixture.run_writes();
+    }
+    assert_eq!(fixture.state.get_admission_mode("mixed"), AdmissionMode::SecondUse);
+}

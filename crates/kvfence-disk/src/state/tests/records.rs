@@ -245,3 +245,34 @@ fn invalid_sizes_are_refused() {
         assert_eq!(Fixture::new(config).offer(&block), expected);
     }
 }
+
+#[test]
+fn a_used_prompt_that_fills_whole_segments_is_kept_but_copies_never_displace_new_records() {
+    let mut fixture = Fixture::new(create_config(64, 4));
+    let mut store_while_using = |used_numbers: std::ops::Range<u64>, numbers: std::ops::Range<u64>| {
+        for number in numbers {
+            used_numbers
+                .clone()
+                .for_each(|used| fixture.state.record_use(Block::new("a", used).name(), false));
+            fixture.store_blocks("a", number..number + 1);
+            assert!(fixture.has_record(&Block::new("a", number)));
+        }
+        (fixture.list_records("a", used_numbers).len(), fixture.state.get_counters())
+    };
+    assert_eq!(store_while_using(100..124, 0..700).0, 24);
+    let (_, counters) = store_while_using(0..1500, 700..1500);
+    assert!(counters.copied_bytes <= counters.written_bytes, "{counters:?}");
+}
+
+#[test]
+fn a_low_budget_copies_only_the_most_recently_used_records() {
+    for (write_burst_bytes, expected) in [(1 << 40, vec![0, 1]), (140 * BLOCK_BYTES, vec![1])] {
+        let mut fixture = Fixture::new(Config { write_burst_bytes, ..create_config(16, 4) });
+        for (number, stored_numbers) in [(0, 0..44), (1, 44..60)] {
+            fixture.store_blocks("a", stored_numbers);
+            fixture.state.record_use(Block::new("a", number).name(), false);
+        }
+        fixture.store_blocks("a", 60..61);
+        assert_eq!(fixture.list_records("a", 0..4), expected);
+    }
+}
