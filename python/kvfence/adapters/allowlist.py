@@ -42,7 +42,7 @@ def handle_refusal(error: RefusalError, settings: Mapping[str, Any]) -> str:
     """Return the error to log if `settings` let the engine serve without the cache. Otherwise raise."""
     if not get_flag(settings, SERVE_SETTING):
         message = f"{error}. To serve without the cache instead, set {SERVE_SETTING} to true."
-        raise RefusalError(message) from None
+        raise ValueError(message) from None
     return f"kvfence is disabled, and the engine serves without it: {error}"
 
 
