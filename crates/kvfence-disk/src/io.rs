@@ -4,7 +4,7 @@
 //! blocks no other drive and no caller, and the page cache stays empty.
 //!
 //! The host's lock is acquired before the state's. No thread holds the state's lock during I/O, during encryption
-//! of a block, or while it calls the [`Host`].
+//! of a block, or while it calls the [`Host`] for anything but the time.
 
 pub mod checkpoint;
 mod cipher;

@@ -49,6 +49,8 @@
 //! - Each entry is charged [`ENTRY_BYTES`](state::ENTRY_BYTES), so small blocks fill the index before the drives.
 //! - Each writer thread keeps a buffer of the largest record that it has written, and each reader thread at most
 //!   one page.
+//! - The keys' memory is locked and excluded from core dumps. A key that a thread is using also passes through its
+//!   stack and the cipher's heap memory, which are neither.
 //! - A quota removes the tenant's oldest blocks, whether they are in use or not.
 
 pub mod block;

@@ -20,14 +20,14 @@ pub trait ReadBuffer {
     fn iter_slices_mut(&mut self) -> impl Iterator<Item = &mut [u8]>;
 }
 
-/// The block store. The tier's threads call it without the state's lock, also after the tier was dropped.
+/// The block store. The tier's threads can still call it after the tier was dropped.
 pub trait Host: Send + Sync + 'static {
     /// See [`Self::pin_block`].
     type Block: PinnedBlock;
     /// See [`Self::allocate_buffer`].
     type Buffer: ReadBuffer;
 
-    /// Reads the clock that the host also passes to the state.
+    /// Reads the clock that the host also passes to the state. It must not take the store's lock.
     fn get_time(&self) -> Timestamp;
 
     /// Returns the block if memory still has it with `commit_id`. It is dropped before any I/O.
