@@ -202,8 +202,8 @@ def _bound_recurrent_block(layer: _Layer, config: Mapping[str, Any], hidden_size
         time_sum = min(_MAX_TOKEN_COUNT * time_step, time_step + 1 / max(layer.min_rate, _MIN_EPSILON))
         state_size = next(filter(None, map(config.get, ("mamba_d_state", "ssm_state_size", "state_size"))))
         state = convolved * (state_size * selector**2 * time_sum + layer.max_offset)
-    gated = state * projected * width_root
-    output = (normalized or gated) * layer.get_gain("out_proj") * _multiply_fields(config)
+    gated = state * projected
+    output = (normalized or gated * width_root) * layer.get_gain("out_proj") * _multiply_fields(config)
     return Bound(max(gated, output, _MAX_TOKEN_COUNT * time_step * layer.max_rate), output)
 
 
