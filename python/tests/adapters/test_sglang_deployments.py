@@ -4,6 +4,8 @@ import importlib.metadata
 import json
 import shutil
 from dataclasses import replace
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -93,3 +95,21 @@ def test_client_metrics_reach_the_multiprocess_directory(server, monkeypatch):
     with start_controller(server):
         (read_families,) = readers
         assert "kvfence_client_call_duration_seconds" in {family.name for family in read_families()}
+
+
+def test_lookup_also_refreshes_the_local_prefix(server):
+    with start_controller(server) as controller:
+        backend = controller.storage_backend
+        indices = controller.mem_pool_host.alloc(PAGE_TOKENS)
+        controller.mem_pool_host.kv_buffer.zero_()
+        for index in (1, 2):
+            backend.batch_set_v1([HASHES[index]], indices, SimpleNamespace(prefix_keys=HASHES[:index]))
+        calls, submit_lookup = [], backend._client.submit_lookup
+
+        def record_lookup(*arguments, **keywords):
+            calls.append(submit_lookup(*arguments, **keywords))
+            return calls[-1]
+
+        with mock.patch.object(backend, "_client", mock.Mock(submit_lookup=record_lookup)):
+            assert backend.batch_exists(HASHES[2:3], SimpleNamespace(prefix_keys=HASHES[:2])) == 1
+    assert [list(each.result().statuses) for each in calls] == [["hit"], ["miss", "hit"]]

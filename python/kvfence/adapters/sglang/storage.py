@@ -23,7 +23,7 @@ from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, find_cal
 from kvfence.adapters.held_files import UnverifiedWeightsError
 from kvfence.adapters.quantization import HIDDEN_OVERFLOW
 from kvfence.adapters.settings import Settings
-from kvfence.adapters.sglang.chains import ChainIndex, create_chain
+from kvfence.adapters.sglang.chains import Chain, ChainIndex, create_chain
 from kvfence.adapters.sglang.clear_request import CLEAR_ERROR, install_clear_reply
 from kvfence.adapters.sglang.disabled_storage import DisabledStorage
 from kvfence.adapters.sglang.overflow import may_hide_overflow
@@ -132,6 +132,14 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
             )
             for transfer in transfers
         ]
+        # Other servers need the prefix that this one holds itself. A lookup keeps the nodes from evicting it.
+        if chain.start:
+            prefix = Chain(chain.hashes[: chain.start], 0)
+            pools = [self._pools[transfer.name] for transfer in transfers]
+            for call in [
+                self._client.submit_lookup(each.derive_keys(prefix), allow_holes=True) for each in pools
+            ]:
+                call.result()
         common_lengths = set(range(1, len(keys) + 1))
         hit_pages: dict[str, int] = {}
         for transfer, handle in zip(transfers, handles, strict=True):
