@@ -27,7 +27,7 @@ from vllm.multimodal.inputs import (
 from vllm.renderers import online_renderer
 from vllm.sampling_params import SamplingParams
 from vllm.v1.engine import EngineCoreRequest
-from vllm.v1.kv_hints import KvHintsEnvelope
+from vllm.v1.kv_hints import KvHintAction, KvHintsEnvelope
 from vllm.v1.request import Request, RequestStatus, StreamingUpdate
 
 from kvfence.adapters.request_fields import read_fields
@@ -41,7 +41,7 @@ MESSAGES = [{"role": "user", "content": "Hello"}]
 DEFAULT_ONLY_FIELDS = {
     "Request": {
         *("pooling_params", "prompt_embeds", "prompt_is_token_ids", "resumable", "streaming_queue"),
-        *("ec_transfer_params", "kv_hints", "mrope_position_delta", "aux_objects"),
+        *("ec_transfer_params", "mrope_position_delta", "aux_objects"),
         # The scheduler's progress.
         *("_output_token_ids", "_prompt_embeds_per_block_hashes", "drop_stale_output", "has_failed_kv_load"),
         *("is_prefill_chunk", "last_sched_seq", "next_decode_eligible_step", "num_computed_tokens"),
@@ -138,7 +138,6 @@ def create_options(**body):
         ("extra_args", create_options(vllm_xargs={"prefix_lm_len": 5})),
         ("ec_transfer_params", create_options(ec_transfer_params={"name": 1})),
         ("prompt_embeds", {"prompt_embeds": torch.ones(len(PROMPT), 4)}),
-        ("kv_hints", {"kv_hints": KvHintsEnvelope("0.1", "id", [])}),
         ("cache_salt", {"cache_salt": "kvfence-bypass:0"}),
     ],
 )
@@ -235,3 +234,14 @@ def test_token_ids_of_a_caller_do_not_replace_the_messages(config):
     renderer = SimpleNamespace(config=config, validate_token_ids=lambda *_, **__: None)
     request = ChatCompletionRequest(messages=MESSAGES, kv_transfer_params={"prompt_token_ids": [5, 6]})
     assert online_renderer._reused_prompt_token_ids(request, renderer, request.messages) is None
+
+
+@pytest.mark.parametrize("action_type", ["router.note", "cpu.retain", "cpu.invalidate"])
+def test_request_with_kv_hints_stores_and_loads(config, action_type):
+    payload = {"scope": "request"} if action_type == "cpu.invalidate" else {"lease_id": "lease"}
+    hints = KvHintsEnvelope("0.1", "message", [KvHintAction("action", action_type, "1", payload)])
+    hit_token_counts = []
+    for _ in range(2):
+        with Engine(config) as engine:
+            hit_token_counts.append(engine.run_prompt(PROMPT, kv_hints=hints))
+    assert hit_token_counts == [0, (len(PROMPT) - 1) // setup.BLOCK_TOKENS * setup.BLOCK_TOKENS]

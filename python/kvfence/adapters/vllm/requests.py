@@ -25,6 +25,7 @@ SAFE_FIELDS = {
         # vLLM derives these from the sampling parameters.
         *("max_tokens", "structured_output_request", "prefix_cache_hit_limit", "skip_reading_prefix_cache"),
         *("kv_transfer_params", "kv_cache_report_mode"),
+        "kv_hints",  # They only retain or evict rows of the host buffer.
     },
     "SamplingParams": {
         *("n", "temperature", "top_p", "top_k", "min_p", "seed", "watermarking", "_watermarking_skipped"),

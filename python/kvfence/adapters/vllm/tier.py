@@ -128,6 +128,19 @@ class KvfenceTier(SecondaryTierManager):
         """Return whether the request has not finished yet."""
         return request_id in self._requests and not self._requests[request_id].request.is_finished()
 
+    def list_loadable_names(self, request_id: str, computed_token_count: int) -> list[bytes]:
+        """Return the chunks behind the request's local hit that the cache has, or may have."""
+        state = self._requests.get(request_id)
+        if not state or not self._guard.may_load():
+            return []
+        state.poll_lookups()
+        return [
+            name
+            for group_id, chunk_tokens in self._chunk_tokens.items()
+            for name in self._list_names(state, group_id)[computed_token_count // chunk_tokens :]
+            if state.presence.get(name, False) is not False
+        ]
+
     def has_waited_too_long(self, request_id: str) -> bool:
         """Call it when vLLM defers a request. Loads that run one after another share one timeout."""
         state, now = self._requests[request_id], time.monotonic()

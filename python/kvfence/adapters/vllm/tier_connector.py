@@ -37,6 +37,7 @@ from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_cli
 from kvfence.adapters.vllm.offload_limit import install_limit_filter
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import choose_pages_per_block
+from kvfence.adapters.vllm.row_reservations import RowReservations
 from kvfence.adapters.vllm.row_times import RowTimes
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
@@ -120,6 +121,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             install_limit_filter()
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
             (self._tier,) = self.scheduler.manager.secondary_tiers
+            self._reservations = RowReservations(self.scheduler.manager.primary_tier.get_num_available_chunks)
 
     def shutdown(self) -> None:
         super().shutdown()
@@ -193,10 +195,15 @@ class KvfenceOffloadingConnector(OffloadingConnector):
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
         """The host buffer defers a request for another one's load without asking the tier."""
+        names = self._tier.list_loadable_names(request.request_id, num_computed_tokens)
+        if not self._reservations.reserve_rows(request.request_id, names):
+            return None, False
         result = super().get_num_new_matched_tokens(request, num_computed_tokens)
         if result[0] is None and self._tier.has_waited_too_long(request.request_id):
             self._failed_request_ids.add(request.request_id)
             result = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        if result[0] == 0:
+            self._reservations.release_rows(request.request_id)
         return result
 
     def _max_loadable_tokens(self, request: Any, num_computed_tokens: int) -> int | None:
@@ -223,6 +230,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         page_ids = self._scheduler_guard.list_written_pages(scheduler_output.num_scheduled_tokens)
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
         self._failed_request_ids -= scheduler_output.finished_req_ids
+        for request_id in (*scheduler_output.finished_req_ids, *scheduler_output.num_scheduled_tokens):
+            self._reservations.release_rows(request_id)
+        self._reservations.finish_step()
         adapters, self._load_adapters = self._load_adapters, {}
         fields = vars(super().build_connector_meta(scheduler_output))
         return _Plan(**fields, adapters=adapters, written_page_ids=page_ids)
