@@ -25,11 +25,13 @@ def observe_opened_files(observer: Observer) -> Iterator[None]:
     """Call `observer` for each file that `open` or a weight loader opens, before any read."""
     import safetensors
 
-    original_open, is_recording = builtins.open, True
+    original_open = builtins.open
+    # A forked child must not call the observer, whose lock another thread may have held.
+    recording_process_id: int | None = os.getpid()
 
     def open_tensor_file(path: Any) -> Any:
         stream = original_open(path, "rb")
-        if is_recording:
+        if recording_process_id == os.getpid():
             observer(os.path.abspath(path), stream.fileno(), True)
         return stream
 
@@ -38,7 +40,8 @@ def observe_opened_files(observer: Observer) -> Iterator[None]:
         stream = original_open(file, *arguments, **keywords)
         # A module that is imported during the load can keep a reference to this function.
         # A write-only stream, as in a Hub download, loads nothing.
-        if is_recording and isinstance(file, str | bytes | os.PathLike) and stream.readable():
+        is_path = isinstance(file, str | bytes | os.PathLike)
+        if recording_process_id == os.getpid() and is_path and stream.readable():
             observer(os.path.abspath(os.fsdecode(file)), stream.fileno(), False)
         return stream
 
@@ -56,7 +59,7 @@ def observe_opened_files(observer: Observer) -> Iterator[None]:
             _replace_global(name, original, wrapper)
         yield
     finally:
-        is_recording = False
+        recording_process_id = None
         for name, original, wrapper in replacements:
             _replace_global(name, wrapper, original)
 

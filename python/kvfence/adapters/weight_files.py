@@ -188,7 +188,7 @@ def _run_on_ranks(gather: Gather, compute_value: Callable[[], Any]) -> list[Any]
     """Return each rank's value. A rank that fails still reaches the collective, and then all raise."""
     try:
         result = compute_value()
-    except (OSError, UnverifiedWeightsError) as error:
+    except Exception as error:
         result = UnverifiedWeightsError(str(error))
     results = gather(result)
     for each in results:
