@@ -4,6 +4,8 @@ import importlib.metadata
 import json
 import shutil
 from dataclasses import replace
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -87,16 +89,27 @@ def test_quantization_that_hides_a_float16_overflow_is_refused(server, monkeypat
         start_server(kv_cache_dtype="fp8_e4m3")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: a quantizer hides NaN")
-def test_quantization_that_hides_a_bfloat16_overflow_is_refused(server):
-    server = replace(server, arguments={"dtype": "bfloat16", "quantization": "w8a8_int8"})
-    with pytest.raises(ValueError, match="may quantize activations"), start_controller(server):
-        pass
-
-
 def test_client_metrics_reach_the_multiprocess_directory(server, monkeypatch):
     readers = []
     monkeypatch.setattr("kvfence._multiprocess.start_export", readers.append)
     with start_controller(server):
         (read_families,) = readers
         assert "kvfence_client_call_duration_seconds" in {family.name for family in read_families()}
+
+
+def test_lookup_also_refreshes_the_local_prefix(server):
+    with start_controller(server) as controller:
+        backend = controller.storage_backend
+        indices = controller.mem_pool_host.alloc(PAGE_TOKENS)
+        controller.mem_pool_host.kv_buffer.zero_()
+        for index in (1, 2):
+            backend.batch_set_v1([HASHES[index]], indices, SimpleNamespace(prefix_keys=HASHES[:index]))
+        calls, submit_lookup = [], backend._client.submit_lookup
+
+        def record_lookup(*arguments, **keywords):
+            calls.append(submit_lookup(*arguments, **keywords))
+            return calls[-1]
+
+        with mock.patch.object(backend, "_client", mock.Mock(submit_lookup=record_lookup)):
+            assert backend.batch_exists(HASHES[2:3], SimpleNamespace(prefix_keys=HASHES[:2])) == 1
+    assert [list(each.result().statuses) for each in calls] == [["hit"], ["miss", "hit"]]

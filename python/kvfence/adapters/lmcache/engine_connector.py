@@ -22,7 +22,7 @@ from lmcache.integration.vllm.lmcache_mp_metrics import LMCacheMPConnectorStats,
 from vllm import envs
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
 
-from kvfence.adapters.allowlist import Refusals
+from kvfence.adapters.allowlist import SERVE_SETTING, Refusals
 from kvfence.adapters.common import compute_digest, find_caller_variable
 from kvfence.adapters.lmcache.chunk_times import LOAD_OPTION, STATE_TIME_OPTION
 from kvfence.adapters.lmcache.connector import LIBRARY_RELEASES, VLLM_RELEASES
@@ -57,7 +57,7 @@ _COVERAGE = Coverage(
         "parallel_config.pipeline_parallel_size": ([1], _USE_VLLM_ADAPTER),
     },
 )
-_OWN_SETTINGS = ("verified_model_type", "constant_weights", VERIFIED_SETTING, FATAL_SETTING)
+_OWN_SETTINGS = ("verified_model_type", "constant_weights", VERIFIED_SETTING, FATAL_SETTING, SERVE_SETTING)
 _LMCACHE_SETTINGS = tuple(
     f"lmcache.mp.{name}"
     for name in (
@@ -72,6 +72,7 @@ _SALT_PATTERN = re.compile(r"[^@/\\\0\ud800-\udfff]{0,128}")
 @dataclass
 class _Handshake(KVConnectorHandshakeMetadata):
     model_name: str
+    is_model_bounded: bool
 
 
 @dataclass
@@ -101,6 +102,8 @@ class _Metrics(LMCacheMPPromMetrics):
 
 class KvfenceLMCacheConnector(LMCacheMPConnector):
     """The class that vLLM's `kv_connector` names when the LMCache server stores in kvfence."""
+
+    coverage = _COVERAGE
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         values = vllm_config.kv_transfer_config.kv_connector_extra_config
@@ -146,7 +149,12 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         """Take the name from the workers: only they know their devices and attention kernels."""
         self.scheduler_adapter.model_name = metadata[0].model_name
         self._scheduler_guard = create_scheduler_guard(
-            self._vllm_config, self._kv_cache_manager, self._options, "lmcache"
+            self._vllm_config,
+            self._kv_cache_manager,
+            self._options,
+            "lmcache",
+            is_model_bounded=all(each.is_model_bounded for each in metadata.values()),
+            stores_before_report=len(metadata) > 1,
         )
         self._sampler = ClientSampler(None, "scheduler", self._scheduler_guard.status)
         self._pins = PagePins(self._kv_cache_manager.block_pool, len(metadata))
@@ -280,7 +288,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     def get_handshake_metadata(self) -> _Handshake:
         """vLLM calls this after its warm-up."""
         self._worker_guard.install_hooks()
-        return _Handshake(self.worker_adapter.model_name)
+        return _Handshake(self.worker_adapter.model_name, self._worker_guard.is_model_bounded)
 
     def start_load_kv(self, forward_context: Any, **keywords: Any) -> None:
         transfers = self._get_connector_metadata().requests

@@ -37,6 +37,7 @@ from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_cli
 from kvfence.adapters.vllm.offload_limit import install_limit_filter
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import choose_pages_per_block
+from kvfence.adapters.vllm.row_reservations import RowReservations
 from kvfence.adapters.vllm.row_times import RowTimes
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
@@ -57,6 +58,7 @@ _BLOCK_FORMAT = 1
 class _Handshake(KVConnectorHandshakeMetadata):
     fields: dict[str, str]
     row_ranges: list[RowRange]
+    is_model_bounded: bool
 
 
 @dataclass
@@ -96,6 +98,7 @@ class _Stats(OffloadingConnectorStats):
 class KvfenceOffloadingConnector(OffloadingConnector):
     """Shares state between engines. vLLM creates one for its scheduler and one for each worker."""
 
+    coverage = OFFLOADING_COVERAGE
     _scheduler_guard: SchedulerGuard
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
@@ -118,6 +121,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             install_limit_filter()
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
             (self._tier,) = self.scheduler.manager.secondary_tiers
+            self._reservations = RowReservations(self.scheduler.manager.primary_tier.get_num_available_chunks)
 
     def shutdown(self) -> None:
         super().shutdown()
@@ -168,7 +172,11 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         _logger.info("kvfence is a tier of the host buffer, with %r", identity)
         self._client = self._options.settings.create_client()
         self._scheduler_guard = create_scheduler_guard(
-            config, self._kv_cache_manager, self._options, is_decode_engine=self._is_decode_engine
+            config,
+            self._kv_cache_manager,
+            self._options,
+            is_model_bounded=all(each.is_model_bounded for each in metadata.values()),
+            is_decode_engine=self._is_decode_engine,
         )
         self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
         rows = RowClient(self._client, identity, row_format, self._tier.buffer)
@@ -187,10 +195,15 @@ class KvfenceOffloadingConnector(OffloadingConnector):
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
         """The host buffer defers a request for another one's load without asking the tier."""
+        names = self._tier.list_loadable_names(request.request_id, num_computed_tokens)
+        if not self._reservations.reserve_rows(request.request_id, names):
+            return None, False
         result = super().get_num_new_matched_tokens(request, num_computed_tokens)
         if result[0] is None and self._tier.has_waited_too_long(request.request_id):
             self._failed_request_ids.add(request.request_id)
             result = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        if result[0] == 0:
+            self._reservations.release_rows(request.request_id)
         return result
 
     def _max_loadable_tokens(self, request: Any, num_computed_tokens: int) -> int | None:
@@ -217,6 +230,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         page_ids = self._scheduler_guard.list_written_pages(scheduler_output.num_scheduled_tokens)
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
         self._failed_request_ids -= scheduler_output.finished_req_ids
+        for request_id in (*scheduler_output.finished_req_ids, *scheduler_output.num_scheduled_tokens):
+            self._reservations.release_rows(request_id)
+        self._reservations.finish_step()
         adapters, self._load_adapters = self._load_adapters, {}
         fields = vars(super().build_connector_meta(scheduler_output))
         return _Plan(**fields, adapters=adapters, written_page_ids=page_ids)
@@ -249,6 +265,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self._handshake = _Handshake(
                 describe_worker(self._vllm_config, self._kv_cache_config, self._kv_caches),
                 list_row_ranges(self.connector_worker, self._kv_caches),
+                self._worker_guard.is_model_bounded,
             )
         return self._handshake
 
