@@ -69,11 +69,11 @@ fn create_response(node: &Node, method: &Method, path: &str) -> Response<String>
         "/healthz" | "/readyz" if !node.is_making_progress() => {
             (StatusCode::SERVICE_UNAVAILABLE, "an I/O thread is stuck")
         }
-        "/readyz" if node.state.get_grant(read_clock()).is_none() => {
+        "/readyz" if node.state().get_grant(read_clock()).is_none() => {
             (StatusCode::SERVICE_UNAVAILABLE, "the node has no lease")
         }
         "/readyz" if node.is_draining() => (StatusCode::SERVICE_UNAVAILABLE, "the node drains"),
-        "/readyz" if node.state.get_move_progress().member_state != Some(MemberState::Active) => (
+        "/readyz" if node.state().get_move_progress().member_state != Some(MemberState::Active) => (
             StatusCode::SERVICE_UNAVAILABLE,
             "the node waits for connections to and from other members, and for its blocks",
         ),

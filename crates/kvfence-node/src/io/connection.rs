@@ -42,7 +42,7 @@ pub(crate) async fn serve_connection(
     thread_index: usize,
     is_above_limit: bool,
 ) -> Result<(), ConnectionError> {
-    let mut access = Access::new(node.security.subscribe());
+    let mut access = Access::new(node.subscribe_security());
     access.is_above_limit = is_above_limit;
     let result = tokio::select! {
         biased;
@@ -62,15 +62,16 @@ async fn serve_requests(
     thread_index: usize,
 ) -> Result<(), ConnectionError> {
     let (send_queue, local, peer) = (SendQueue::new(&stream), stream.local_addr()?, stream.peer_addr()?);
-    let ring_change_count = node.state.get_ring_change_count();
+    let ring_change_count = node.state().get_ring_change_count();
     // The handshake's state is large and short-lived, so it is not part of this future.
     let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(access.accept(stream)));
     let (Connection { receiver, sender }, claims) =
         handshake.await.map_err(|_| ConnectionError::HandshakeTimeout)??;
-    node.state.load_shedders()[thread_index].record_delay(receiver.measure_queue_delay(), read_clock());
+    node.state().load_shedders()[thread_index].record_delay(receiver.measure_queue_delay(), read_clock());
 
     let (host, is_same_host) = (peer.ip(), local.ip() == peer.ip() || peer.ip().to_canonical().is_loopback());
-    let _same_host_reader = is_same_host.then(|| node.state.metrics().same_host_readers.insert(local, peer));
+    let _same_host_reader =
+        is_same_host.then(|| node.state().metrics().same_host_readers.insert(local, peer));
     let route = Route { thread_index, host, is_same_host, segment_bytes: send_queue.get_segment_bytes() };
     let max_write_bytes = if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES };
     let config = SessionConfig {
@@ -81,17 +82,17 @@ async fn serve_requests(
         ring_change_count,
     };
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let shared = Mutex::new(SharedState::new(NodeSession::new(node.state.clone(), config, waker)));
+    let shared = Mutex::new(SharedState::new(NodeSession::new(node.state().clone(), config, waker)));
     let result = {
         let mut reader = Reader::new(receiver, node, &claims, thread_index, &shared);
-        let writer = Writer::new(send_queue, &node.state, &shared, max_write_bytes);
+        let writer = Writer::new(send_queue, node.state(), &shared, max_write_bytes);
         // The writer yields by itself. A reader that uses up the task's budget must not starve it.
         let mut writing = pin!(tokio::task::unconstrained(writer.run(sender)));
         tokio::select! {
             biased;
             Err(error) = reader.read_requests() => {
                 if matches!(error, ConnectionError::Net(NetError::Frame(_) | NetError::Protocol(_))) {
-                    let response = node.state.create_response(Reply::Rejected(Rejection::Invalid(error.to_string())));
+                    let response = node.state().create_response(Reply::Rejected(Rejection::Invalid(error.to_string())));
                     shared.lock().queue_last_response(&response);
                     _ = writing.await;
                 }

@@ -56,7 +56,7 @@ pub(crate) async fn accept_stream(listener: &TcpListener, node: &Node) -> TcpStr
     loop {
         match listener.accept().await {
             Ok((stream, _)) => return stream,
-            Err(error) => node.state.metrics().record_connection_error("accept", None, &error),
+            Err(error) => node.state().metrics().record_connection_error("accept", None, &error),
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
@@ -75,8 +75,8 @@ pub(crate) async fn serve_clients(
     let peer_permits = Arc::new(Semaphore::new(reserve_count));
     let acquire_peer_permit = || {
         let used_count = reserve_count - peer_permits.available_permits();
-        let has_room =
-            used_count < PEER_CONNECTIONS_PER_MEMBER * node.state.get_ring().members.len().saturating_sub(1);
+        let has_room = used_count
+            < PEER_CONNECTIONS_PER_MEMBER * node.state().get_ring().members.len().saturating_sub(1);
         has_room.then(|| peer_permits.clone().try_acquire_owned().ok())?
     };
     let mut refusals = TaskWindow::new(MAX_REFUSAL_COUNT, MIN_REFUSAL_TIME);
@@ -88,8 +88,8 @@ pub(crate) async fn serve_clients(
         let is_above_limit = permit.is_none();
         let Some(permit) = permit.or_else(acquire_peer_permit) else {
             let cause = format!("the node is at its limit of {connection_limit} connections");
-            node.state.metrics().record_connection_error("connection_limit", peer, &cause);
-            let security = node.security.borrow().clone();
+            node.state().metrics().record_connection_error("connection_limit", peer, &cause);
+            let security = node.subscribe_security().borrow().clone();
             refusals
                 .spawn(async move { refuse(stream, &security, HandshakeRefusal::ConnectionLimit).await })
                 .await;
@@ -98,15 +98,15 @@ pub(crate) async fn serve_clients(
         thread_index = (thread_index + 1) % workers.thread_count();
         let (node, stream) = (node.clone(), stream.into_std());
         workers.get_handle(thread_index).spawn(async move {
-            node.state.metrics().connections.inc();
+            node.state().metrics().connections.inc();
             let serve = async {
                 let stream = TcpStream::from_std(stream?)?;
                 serve_connection(stream, &node, thread_index, is_above_limit).await
             };
             if let Err(error) = serve.await {
-                node.state.metrics().record_connection_error(error.get_label(), peer, &error);
+                node.state().metrics().record_connection_error(error.get_label(), peer, &error);
             }
-            node.state.metrics().connections.dec();
+            node.state().metrics().connections.dec();
             drop(permit);
         });
     }

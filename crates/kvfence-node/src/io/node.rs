@@ -23,12 +23,11 @@ use crate::state::store::{MAINTENANCE_INTERVAL, Policies, StoreContext};
 const MAX_LOGGED_MEMBER_COUNT: usize = 16;
 
 pub(crate) struct Node {
-    pub(crate) name: String,
-    pub(crate) started_at: Timestamp,
-    pub(crate) state: Arc<NodeState>,
-    /// One for each I/O thread.
-    pub(crate) watchdogs: Vec<Arc<Watchdog>>,
-    pub(crate) security: watch::Sender<ServerSecurity>,
+    name: String,
+    started_at: Timestamp,
+    state: Arc<NodeState>,
+    watchdogs: Vec<Arc<Watchdog>>,
+    security: watch::Sender<ServerSecurity>,
     /// Notified when the lease or the ring changes.
     registration_changed: Notify,
     /// Set at the start of the drain.
@@ -55,6 +54,27 @@ impl Node {
             is_stopping: AtomicBool::new(false),
             membership: OnceLock::new(),
         })
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub(crate) fn started_at(&self) -> Timestamp {
+        self.started_at
+    }
+
+    pub(crate) fn state(&self) -> &Arc<NodeState> {
+        &self.state
+    }
+
+    /// One for each I/O thread.
+    pub(crate) fn watchdogs(&self) -> &[Arc<Watchdog>] {
+        &self.watchdogs
+    }
+
+    pub(crate) fn subscribe_security(&self) -> watch::Receiver<ServerSecurity> {
+        self.security.subscribe()
     }
 
     /// Starts the thread that releases and erases memory. It ends after the node is dropped.

@@ -31,10 +31,10 @@ pub(crate) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = 
     // `spawn_blocking` would panic at the process's thread limit.
     let scanner = WorkerPool::new("kvfence-scan", 1).context("cannot start the scan thread")?;
     let signal = Arc::<WakeSignal>::default();
-    node.state.set_handover_waker(signal.clone().into());
+    node.state().set_handover_waker(signal.clone().into());
     Ok(async move {
         loop {
-            if let Some(handover) = node.state.get_handover() {
+            if let Some(handover) = node.state().get_handover() {
                 let exchanges = scanner.spawn(async move { handover.poll(read_clock()) });
                 for exchange in exchanges.await.expect("the handover does not panic") {
                     workers.spawn(run_exchange(exchange, node.clone()));
@@ -53,10 +53,10 @@ pub(crate) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
     let mut pending_count = 0;
     let end = tokio::select! {
         biased;
-        end = wait_for_drain_end(&node.state, drain, &mut pending_count) => end,
+        end = wait_for_drain_end(node.state(), drain, &mut pending_count) => end,
         () = wait_until_no_receiver(node, membership, drain) => DrainEnd::NoReceiver,
     };
-    let declined_count = node.state.get_handover().map_or(0, |handover| handover.count_declined_blocks());
+    let declined_count = node.state().get_handover().map_or(0, |handover| handover.count_declined_blocks());
     let block_count = pending_count;
     match end {
         DrainEnd::AllMembersLeave => {
@@ -97,15 +97,15 @@ async fn wait_for_drain_end(state: &NodeState, mut drain: Drain, pending_count: 
 /// Returns once the drain waits for the membership store in vain. Without the store, the ring does not show
 /// which members stop, so this asks them.
 async fn wait_until_no_receiver(node: &Node, membership: &Membership, drain: Drain) {
-    let is_awaiting_store = || drain.is_awaiting_store(node.state.get_move_progress(), read_clock());
+    let is_awaiting_store = || drain.is_awaiting_store(node.state().get_move_progress(), read_clock());
     while !is_awaiting_store() || has_running_peer(node, membership).await || !is_awaiting_store() {
         sleep(STATUS_TIMEOUT).await;
     }
 }
 
 async fn has_running_peer(node: &Node, membership: &Membership) -> bool {
-    let ring = node.state.get_ring();
-    for peer in ring.members.iter().filter(|member| *member.name != node.name) {
+    let ring = node.state().get_ring();
+    for peer in ring.members.iter().filter(|member| *member.name != *node.name()) {
         if !timeout(STATUS_TIMEOUT, fetch_status(membership, &peer.address)).await.is_ok_and(shows_stop) {
             return true;
         }
@@ -136,7 +136,7 @@ async fn run_exchange(mut exchange: Exchange, node: Arc<Node>) {
     }
     erase_scratch_buffer();
     exchange.finish(read_clock());
-    node.state.request_handover_poll();
+    node.state().request_handover_poll();
 }
 
 async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result<()> {
@@ -164,7 +164,7 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
             anyhow::Ok(receiver.receive_payload(write_payload).await?)
         })
         .await??;
-        exchange.finish_frame(&node.state.get_ring(), node.state.get_lease(), read_clock());
+        exchange.finish_frame(&node.state().get_ring(), node.state().get_lease(), read_clock());
     }
 }
 
@@ -213,7 +213,7 @@ mod tests {
             tokio::runtime::Builder::new_current_thread().thread_stack_size(1 << 60).enable_all().build();
         let context = create_context(2 * MIB, Policies::default());
         let node = Node::new("a".into(), context, ServerSecurity::default(), 1, None);
-        node.state.begin_epoch(EPOCH, Arc::default());
+        node.state().begin_epoch(EPOCH, Arc::default());
         let moves = run_moves(node).unwrap();
         assert!(runtime.unwrap().block_on(async { timeout(2 * POLL_INTERVAL, moves).await }).is_err());
     }

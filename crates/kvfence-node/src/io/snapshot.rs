@@ -19,24 +19,25 @@ impl NodeStatus {
     /// Takes a snapshot for a client with `claims`.
     pub(crate) fn collect(node: &Node, claims: &Claims) -> Self {
         let (store, ring, arena) =
-            (node.state.get_store(), node.state.get_ring(), &node.state.store_context().arena);
+            (node.state().get_store(), node.state().get_ring(), &node.state().store_context().arena);
         let usage = store.as_ref().map(|store| store.get_usage()).unwrap_or_default();
-        let load = node.state.scheduler().update(read_clock(), |scheduler, now| scheduler.collect_load(now));
-        let grant = node.state.get_grant(read_clock());
-        let mut prefixes = node.state.metrics().usage.list_prefixes();
+        let load =
+            node.state().scheduler().update(read_clock(), |scheduler, now| scheduler.collect_load(now));
+        let grant = node.state().get_grant(read_clock());
+        let mut prefixes = node.state().metrics().usage.list_prefixes();
         prefixes.retain(|row| claims.permits(&row.tenant, Rights::Read));
         Self {
-            name: node.name.clone(),
+            name: node.name().to_owned(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            uptime_seconds: read_clock().duration_since(node.started_at).as_secs_f64(),
+            uptime_seconds: read_clock().duration_since(node.started_at()).as_secs_f64(),
             epoch: store.map(|store| store.epoch().to_string()),
             is_serving: grant.is_some(),
             is_stopping: node.is_draining(),
             lease_remaining_seconds: grant.map(|grant| grant.remaining.as_secs_f64()),
             ring_revision: ring.version.revision,
             member_count: ring.members.len() as u64,
-            connection_count: node.state.metrics().connections.get() as u64,
-            thread_count: node.watchdogs.len() as u64,
+            connection_count: node.state().metrics().connections.get() as u64,
+            thread_count: node.watchdogs().len() as u64,
             overloaded_thread_count: load.overloaded_thread_count as u64,
             has_huge_pages: has_huge_pages(),
             is_retransmission_timeout_refused: kvfence_net::is_retransmission_timeout_refused(),
@@ -57,7 +58,7 @@ impl NodeStatus {
                 backlog_seconds: load.backlog.as_secs_f64(),
                 queued_bytes: load.queued_bytes,
                 in_flight_bytes: load.in_flight_bytes,
-                unread_bytes: node.state.metrics().same_host_readers.count_unread_bytes(),
+                unread_bytes: node.state().metrics().same_host_readers.count_unread_bytes(),
                 stalled_connection_count: load.stalled_connection_count as u64,
             },
             counters: collect_counters(node),
@@ -76,7 +77,7 @@ fn has_huge_pages() -> bool {
 }
 
 fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus> {
-    let Some(store) = node.state.get_store() else { return Vec::new() };
+    let Some(store) = node.state().get_store() else { return Vec::new() };
     let queued_bytes = BTreeMap::from_iter(load.tenant_queued_bytes);
     let tenants = store.list_tenants().into_iter();
     let tenants =
@@ -84,8 +85,8 @@ fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus
             name: name.to_string(),
             block_count: usage.block_count as u64,
             used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
-            quota_bytes: node.state.store_context().get_quota(&name),
-            max_age_seconds: node.state.store_context().get_max_age(&name).map(|age| age.as_secs_f64()),
+            quota_bytes: node.state().store_context().get_quota(&name),
+            max_age_seconds: node.state().store_context().get_max_age(&name).map(|age| age.as_secs_f64()),
             sent_bytes: store.get_sent_bytes(&name),
             queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
         });
@@ -106,7 +107,7 @@ fn collect_membership(node: &Node) -> MembershipStatus {
 }
 
 fn collect_moves(node: &Node) -> MoveStatus {
-    let (progress, counters) = (node.state.get_move_progress(), node.state.move_counters());
+    let (progress, counters) = (node.state().get_move_progress(), node.state().move_counters());
     MoveStatus {
         is_draining: node.is_draining(),
         is_filling: !node.is_draining()
@@ -121,7 +122,7 @@ fn collect_moves(node: &Node) -> MoveStatus {
 }
 
 fn collect_counters(node: &Node) -> Counters {
-    let (metrics, store) = (node.state.metrics(), &node.state.store_context().counters);
+    let (metrics, store) = (node.state().metrics(), &node.state().store_context().counters);
     Counters {
         zero_copy_fallback_bytes: kvfence_net::count_fallback_bytes(),
         capacity_evictions: store.capacity_evictions.get(),

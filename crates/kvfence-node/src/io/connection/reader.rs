@@ -45,7 +45,7 @@ impl<'a> Reader<'a> {
             let frame = self.receiver.receive::<Request>().await?;
             let queue_delay = self.receiver.measure_queue_delay();
             let (request_id, payload_bytes, now) = (frame.request_id, frame.payload_bytes, read_clock());
-            self.node.watchdogs[self.thread_index].record_request(now);
+            self.node.watchdogs()[self.thread_index].record_request(now);
             let action = self.shared.lock().session.handle_request(frame, queue_delay, now);
             match action.map_err(|ProtocolViolation(cause)| NetError::Protocol(cause))? {
                 Action::None => {}
@@ -56,7 +56,7 @@ impl<'a> Reader<'a> {
                     if let Some(reply) = reply.unwrap_or_else(|rejection| Some(Reply::Rejected(rejection))) {
                         self.shared.lock().pending.push(
                             request_id,
-                            &self.node.state.create_response(reply),
+                            &self.node.state().create_response(reply),
                             None,
                         );
                     }

@@ -407,7 +407,7 @@ async fn a_bad_frame_gets_a_named_error_and_the_node_loses_nothing() {
         assert!(client.0.receiver.receive::<Response>().await.is_err());
         node.wait_until(|status| status.connection_count == 1).await;
     }
-    let errors = node.node.state.metrics().collect_connection_errors();
+    let errors = node.node.state().metrics().collect_connection_errors();
     assert_eq!([errors["bad_frame"], errors["version_mismatch"], errors["protocol"]], [5, 1, 2]);
     assert_eq!(other_client.look_up(create_batch(&namespace, &[1])).await, [true]);
 }
@@ -418,9 +418,10 @@ async fn a_paused_reader_neither_pins_its_page_nor_sees_the_next_tenant() {
     let [first, second] = ["first", "second"].map(|tenant| create_namespace(tenant, 2 * MIB));
     let mut writer = node.connect().await;
     writer.put(&first, 1).await;
-    let (block, _) = node.node.state.get_store().unwrap().get(&first, &create_key(1), read_clock()).unwrap();
+    let (block, _) =
+        node.node.state().get_store().unwrap().get(&first, &create_key(1), read_clock()).unwrap();
     let mut frames = frames::Frames::default();
-    let response = Response { ring_version: node.node.state.get_ring().version, reply: Reply::Chunk };
+    let response = Response { ring_version: node.node.state().get_ring().version, reply: Reply::Chunk };
     frames.push(1, &response, Some(crate::state::session::Payload::Block(block, 0..2 * MIB)));
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -458,12 +459,12 @@ async fn stalled_clients_release_their_memory_and_connections() {
     })
     .await;
 
-    let errors = node.node.state.metrics().collect_connection_errors();
+    let errors = node.node.state().metrics().collect_connection_errors();
     assert_eq!([errors["stalled_reader"], errors["stalled_writer"], errors["handshake_timeout"]], [1, 1, 1]);
     assert_eq!(idle_writer.commit(late_commit).await, CommitOutcome::Refused(Refusal::UnknownReservation));
     node.node.apply_purge(Default::default(), &create_purge_scope("acme"));
-    node.node.state.get_store().unwrap().run_maintenance(read_clock());
-    assert_eq!(node.node.state.store_context().arena.free_bytes(), 8 * MIB);
+    node.node.state().get_store().unwrap().run_maintenance(read_clock());
+    assert_eq!(node.node.state().store_context().arena.free_bytes(), 8 * MIB);
 }
 
 #[tokio::test]
@@ -474,7 +475,7 @@ async fn connections_are_bounded_and_notified_of_ring_changes() {
         clients.push(node.connect().await);
     }
     assert!(node.try_connect(Claims::UNRESTRICTED).await.is_err());
-    assert_eq!(node.node.state.metrics().collect_connection_errors()["connection_limit"], 1);
+    assert_eq!(node.node.state().metrics().collect_connection_errors()["connection_limit"], 1);
     let ring_version = RingVersion { generation: EPOCH.generation, revision: 7, member_revision: 7 };
     node.node.set_ring(Arc::new(Ring { version: ring_version, ..Ring::default() }));
     for client in &mut clients {

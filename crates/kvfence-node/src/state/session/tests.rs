@@ -2,6 +2,7 @@
 
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::Lease;
+use kvfence_core::membership::{PurgeHistory, PurgePosition};
 use kvfence_core::message::Admission;
 use kvfence_core::ring::{Epoch, MemberState, Ring};
 
@@ -274,5 +275,26 @@ fn draining_node_refuses_reads_only_while_its_moves_need_the_link() {
             panic!("expected admissions, not {action:?}")
         };
         assert_eq!(admissions, [expected], "at {seconds} s");
+    }
+}
+
+#[test]
+fn writer_learns_of_the_last_purge_of_its_namespace_before_the_node_has_applied_it() {
+    let (mut thread, mut history) = (VirtualThread::new(), PurgeHistory::default());
+    let [purged_at, now] = [7, 10].map(|seconds| Timestamp::ZERO + Duration::from_secs(seconds));
+    history.append_purge(PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"), purged_at);
+    thread.session.node.set_purge_history(Arc::new(history));
+    for (tenant, expected_seconds) in [("acme", 3), ("other", 10)] {
+        let batch = Batch { namespace: create_namespace(tenant, 100), ..create_batch() };
+        let message = Request::Reserve(create_reserve_request(&batch, None, 1));
+        let action = thread.session.handle_request(
+            Frame { request_id: 1, message, payload_bytes: 0 },
+            Duration::ZERO,
+            now,
+        );
+        let Ok(Action::Respond(Response { reply: Reply::Reserved { last_purge, .. }, .. })) = action else {
+            panic!("expected a reservation, not {action:?}")
+        };
+        assert_eq!(last_purge.age, Duration::from_secs(expected_seconds));
     }
 }

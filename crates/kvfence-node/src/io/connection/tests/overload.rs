@@ -17,7 +17,7 @@ fn create_backlog(node: &Node, thread_index: usize) -> ScheduledConnection {
         max_wait: Duration::MAX,
         timeout: Duration::MAX,
     };
-    let connection = node.state.scheduler().open_connection(route, std::task::Waker::noop().clone());
+    let connection = node.state().scheduler().open_connection(route, std::task::Waker::noop().clone());
     assert_eq!(
         connection.update(read_clock(), |scheduler, id, now| scheduler.admit(id, &demand, now)).block_count,
         1

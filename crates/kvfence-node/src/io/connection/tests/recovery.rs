@@ -59,7 +59,7 @@ async fn reported_block_is_removed_only_if_it_is_corrupt_and_the_reporter_may_re
     let mut other_tenant = node.try_connect(claims).await.unwrap();
     owner.put(&namespace, 1).await;
     owner.put(&namespace, 2).await;
-    node.node.state.get_store().unwrap().corrupt_block(&namespace, &create_key(1));
+    node.node.state().get_store().unwrap().corrupt_block(&namespace, &create_key(1));
     let create_report =
         |number| Request::ReportCorruption { namespace: namespace.clone(), key: create_key(number) };
 

@@ -19,7 +19,7 @@ async fn eviction_frees_a_block_in_the_socket_of_a_stopped_reader() {
     reader.send(&Request::Get { batch, max_wait: Duration::MAX, is_probed: true }, &[]).await;
     node.wait_until(|status| status.connection_count == 0).await;
 
-    let store = node.node.state.get_store().unwrap();
+    let store = node.node.state().get_store().unwrap();
     let (block, _) = store.get(&namespace, &create_key(1), read_clock()).unwrap();
     let address = block.memory().iter_slices().next().unwrap().as_ptr().addr();
     let process_memory = File::options().write(true).open("/proc/self/mem").unwrap();
