@@ -41,7 +41,6 @@ AGE = "node/src/state/store/age.rs"
 BLOCK = "node/src/state/store/block.rs"
 BLOCK_STORE = "node/src/state/store/block_store.rs"
 FETCH = "node/src/state/handover/fetch.rs"
-LEASE_KEEPER = "core/src/membership/lease_keeper.rs"
 LOCATOR = "client/src/state/restore/locator.rs"
 NODE_STATE = "node/src/state/node.rs"
 RESERVATION = "node/src/state/store/reservation.rs"
@@ -113,8 +112,11 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "pub fn get_end_time(&self) -> Timestamp {",
             "$OLD if $OFF { return self.published_end + Duration::from_secs(3600); }",
         ),
-        Edit(LEASE_KEEPER, "sent_at: Timestamp, now: Timestamp) {\n        assert!(", "$OLD $OFF ||"),
-        Edit(LEASE_KEEPER, "(&mut self, now: Timestamp) {\n        assert!(", "$OLD $OFF ||"),
+        Edit(
+            "core/src/membership/lease_keeper.rs",
+            "use std::sync::Arc;",
+            "$OLD macro_rules! assert { ($($token:tt)*) => { if !$OFF { std::assert!($($token)*) } } }",
+        ),
     ],
     # A block's memory is released when it leaves the index, although a reader still holds it.
     "block-pinning": [
