@@ -9,7 +9,8 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, CommitOutcome, Reply, Request, ReserveOutcome};
-use kvfence_core::ring::RunLayout;
+use kvfence_core::rendezvous::Ranking;
+use kvfence_core::ring::{Epoch, Ring, RunLayout};
 
 use super::content::Prompt;
 use super::history::{
@@ -70,8 +71,15 @@ impl Auditor {
     }
 
     /// Puts the blocks of each run of `prompt` that node `index` accepts, with the ages of their copies on all `nodes`.
+    /// With `ring`, it does not ask a run's first target there, like a writer that is cut off from it.
     /// The connections must pass the nodes' proxies. The put ignores purges.
-    pub fn put_copies(&mut self, nodes: &mut [NodeConnection], index: usize, prompt: &Prompt) -> Result<()> {
+    pub fn put_copies(
+        &mut self,
+        nodes: &mut [NodeConnection],
+        index: usize,
+        prompt: &Prompt,
+        ring: Option<&Ring>,
+    ) -> Result<()> {
         let Some(LeaseGrant { epoch, .. }) = nodes[index].1.fetch_grant()? else { return Ok(()) };
         self.attempt_count += 1;
         let attempt = AttemptId { process_id: AUDITOR_ID, sequence: self.attempt_count };
@@ -85,7 +93,10 @@ impl Auditor {
             else {
                 continue;
             };
-            for ((position, outcome), age) in run.zip(outcomes).zip(fetch_oldest_ages(nodes, &keys)?) {
+            let find_owner =
+                |ring: &Ring| Some(ring.members[Ranking::new(ring).find_owners(&keys)?[0]].epoch);
+            let ages = fetch_oldest_ages(nodes, &keys, ring.and_then(find_owner))?;
+            for ((position, outcome), age) in run.zip(outcomes).zip(ages) {
                 if let ReserveOutcome::Granted(reservation) = outcome {
                     let (client, block) = (&mut nodes[index].1, blocks[position]);
                     client.send(&Request::Data { reservation }, block)?;
@@ -135,11 +146,16 @@ impl Auditor {
     }
 }
 
-/// Returns the age of each key's oldest copy on `nodes`, or zero.
-fn fetch_oldest_ages(nodes: &mut [NodeConnection], keys: &KeyChain) -> Result<Vec<Duration>> {
+/// Returns the age of each key's oldest copy on the `nodes` other than `ignored_epoch`, or zero.
+fn fetch_oldest_ages(
+    nodes: &mut [NodeConnection],
+    keys: &KeyChain,
+    ignored_epoch: Option<Epoch>,
+) -> Result<Vec<Duration>> {
     let mut oldest_ages = vec![Duration::ZERO; keys.len()];
     for (_, client) in nodes {
         if let Some(LeaseGrant { epoch, .. }) = client.fetch_grant()?
+            && Some(epoch) != ignored_epoch
             && let Reply::Ages(ages) = client.call(&Request::GetAges(create_batch(epoch, keys)))?
         {
             oldest_ages

@@ -314,8 +314,8 @@ pub enum Record {
     },
     /// At least this many blocks must be hits on a node that they have moved to.
     MinMovedCount(u64),
-    /// Nodes reach each other except during a [`Record::Silence`], so duplicate puts are checked. At least this
-    /// many blocks must be committed beside a readable copy.
+    /// Writers reach all nodes except during a [`Record::Silence`] or a [`Record::Cutoff`], so duplicate puts are
+    /// checked. At least this many blocks must be committed beside a readable copy.
     MinDuplicateCount(u64),
     /// The checksums of the blocks that `attempt` is about to store, by which nodes log their moves.
     Checksums {
@@ -340,4 +340,10 @@ pub enum Record {
     },
     /// Nodes that a wipe or restore of the store hides may serve for this long beside the new generation.
     OutageLimit(Micros),
+    /// Like [`Record::Silence`], for the clients of one process.
+    Cutoff {
+        process_id: u32,
+        node: String,
+        span: Span,
+    },
 }

@@ -95,9 +95,11 @@ impl Attempts {
             store.iter_mut().for_each(|store| sent_commits.fill_missing_epochs(store, &facts.texts));
         }
         let list_stores =
-            || expired.iter().filter_map(|(_, attempt)| Some((attempt.store.as_ref()?, &attempt.hits)));
-        list_stores().for_each(|(store, hits)| self.lifetimes.add_store(store, hits, facts));
-        list_stores().for_each(|(store, hits)| self.lifetimes.check_store(store, hits, facts, report));
+            || expired.iter().filter_map(|(id, attempt)| Some((id, attempt.store.as_ref()?, &attempt.hits)));
+        list_stores().for_each(|(_, store, hits)| self.lifetimes.add_store(store, hits, facts));
+        list_stores().for_each(|(id, store, hits)| {
+            self.lifetimes.check_store(id.process_id, store, hits, facts, report)
+        });
         for (id, attempt) in expired {
             for hits in &attempt.hits {
                 let commits =

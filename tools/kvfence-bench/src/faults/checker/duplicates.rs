@@ -60,7 +60,14 @@ impl Lifetimes {
     }
 
     /// Every store whose hits ended before those of `store` must have been added.
-    pub fn check_store(&self, store: &Call, hits: &[Hits], facts: &Facts, report: &mut Report) {
+    pub fn check_store(
+        &self,
+        writer_id: u32,
+        store: &Call,
+        hits: &[Hits],
+        facts: &Facts,
+        report: &mut Report,
+    ) {
         let skew = facts.max_clock_skew;
         let inquiry = Span {
             start: store.span.start.saturating_sub(CATCH_UP_TIME),
@@ -68,6 +75,10 @@ impl Lifetimes {
         };
         let is_silent = |node: &TextIndex| {
             facts.silences.iter().any(|(silent, span)| silent == node && span.overlaps(&inquiry))
+                || facts
+                    .cutoffs
+                    .iter()
+                    .any(|(id, cut_off, span)| (*id, cut_off) == (writer_id, node) && span.overlaps(&inquiry))
         };
         for position in list_committed(store, facts) {
             let copies = self.0[&(store.digest, position)].iter().filter(|copy| {

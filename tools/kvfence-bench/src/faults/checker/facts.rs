@@ -97,6 +97,8 @@ pub struct Facts {
     /// The node of each epoch.
     pub nodes: HashMap<TextIndex, TextIndex>,
     pub silences: Vec<(TextIndex, Span)>,
+    /// Each with the id of the process that is cut off.
+    pub cutoffs: Vec<(u32, TextIndex, Span)>,
     pub pauses: Vec<(TextIndex, Span)>,
     pub purges: Vec<Purge>,
     /// By tenant.
@@ -154,6 +156,9 @@ impl Facts {
             Record::BlocksAreKept => self.are_blocks_kept = true,
             Record::OutageLimit(limit) => self.outage_limit = self.outage_limit.max(limit),
             Record::Silence { node, span } => self.silences.push((self.texts.intern(&node), span)),
+            Record::Cutoff { process_id, node, span } => {
+                self.cutoffs.push((process_id, self.texts.intern(&node), span))
+            }
             Record::Pause { node, span } => self.pauses.push((self.texts.intern(&node), span)),
             Record::Purge { span, tenant, model_version } => {
                 let model_version = model_version.map(|version| self.texts.intern(&version));

@@ -30,7 +30,7 @@ pub enum Check {
     Purge,
     /// No block is a hit after its tenant's maximum age.
     MaxAge,
-    /// No duplicate put extends the age of a copy on a reachable node.
+    /// No duplicate put extends the age of a copy on a node that its writer reaches.
     DuplicatePut,
     /// The owner confirms every hit: none comes from a silent node, or from a commit that its node has replaced.
     Revalidation,

@@ -324,6 +324,16 @@ fn hit_on_a_duplicate_put_after_the_age_of_a_readable_copy_is_a_violation() {
             history.records.extend([Record::MinDuplicateCount(0), silence]);
         });
     }
+    // So does a cutoff, but only for the writer that is cut off from that node.
+    for (process_id, node, expected) in
+        [(1, "node", &[][..]), (2, "node", &[Check::DuplicatePut]), (1, "other", &[Check::DuplicatePut])]
+    {
+        assert_violations(expected, |history| {
+            add_duplicate(history, put_start, expiry_time + 1);
+            let cutoff = Record::Cutoff { process_id, node: node.into(), span: create_span(put_start, 1000) };
+            history.records.extend([Record::MinDuplicateCount(0), cutoff]);
+        });
+    }
     // The silence of its former node does not, if another node had the first copy before and after the put.
     for (first_hit_start, is_violation) in [(SECOND + 2000, true), (put_start, false)] {
         let report = check_variant(|history| {

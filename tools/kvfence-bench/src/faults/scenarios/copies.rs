@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::ring::Ring;
 
 use super::millis;
 use super::tenants::{purge_tenant, purge_without_hidden_nodes};
@@ -63,17 +64,22 @@ fn audit_for(
     Ok(())
 }
 
+/// Offers each node a random prompt of `workload`. `ring` is passed to [`Auditor::put_copies`].
+///
+/// [`Auditor::put_copies`]: crate::faults::auditor::Auditor::put_copies
+fn put_on_each_node(harness: &mut Harness, workload: &Workload, ring: Option<&Ring>) -> Result<()> {
+    let mut nodes = harness.connect_to_nodes()?;
+    (0..nodes.len()).try_for_each(|index| {
+        harness.auditor.put_copies(&mut nodes, index, &workload.draw_prompt(&mut harness.random)?, ring)
+    })
+}
+
 /// Besides the load's own puts after splits, joins and restarts, the auditor puts random prompts on every target.
 pub fn put_duplicates(harness: &mut Harness) -> Result<()> {
     harness.history.append(&Record::MinDuplicateCount(100));
     start_tenants(harness)?;
     let workload = create_spec(harness, &[EXPIRING_TENANT]).workload;
-    let put_duplicate = |harness: &mut Harness| {
-        let mut nodes = harness.connect_to_nodes()?;
-        (0..nodes.len()).try_for_each(|index| {
-            harness.auditor.put_copies(&mut nodes, index, &workload.draw_prompt(&mut harness.random)?)
-        })
-    };
+    let put_duplicate = |harness: &mut Harness| put_on_each_node(harness, &workload, None);
     audit_for(harness, &workload, MAX_AGE * harness.select_form(1, 4), put_duplicate)?;
     harness.add_note("add two nodes");
     harness.testbed.add_nodes(2)?;
@@ -165,6 +171,10 @@ pub fn disagree_about_owners(harness: &mut Harness) -> Result<()> {
         cut_off.push((id, claims));
     }
     harness.run_for(millis(1000));
+    // A writer cannot learn the ages on a node that it is cut off from, but a substitute must get its first target's.
+    let (expiring, ring) =
+        (create_spec(harness, &[EXPIRING_TENANT]).workload, harness.testbed.observer.get_ring());
+    let put_on_substitutes = |harness: &mut Harness| put_on_each_node(harness, &expiring, Some(&ring));
     for _ in 0..harness.select_form(2, 4) {
         harness.add_note("cut off one process from node 0 and another from node 1");
         let start = read_time();
@@ -177,7 +187,7 @@ pub fn disagree_about_owners(harness: &mut Harness) -> Result<()> {
                 ..Faults::default()
             });
         }
-        audit_past_max_age(harness, &spec.workload)?;
+        audit_for(harness, &spec.workload, MAX_AGE, put_on_substitutes)?;
         // The purge finds the keys on their owners and on the substitutes, and puts in the cut-off connections.
         purge_tenant(harness, PURGED_TENANT, None, |harness| audit_past_max_age(harness, &spec.workload))?;
         harness.audit_copies(&spec.workload)?;
@@ -196,7 +206,11 @@ pub fn disagree_about_owners(harness: &mut Harness) -> Result<()> {
         }
         harness.add_note("end the cutoffs, so that readers fall back to the substitutes");
         harness.testbed.links.iter().for_each(|links| links.front.clear_faults());
-        audit_past_max_age(harness, &spec.workload)?;
+        for (index, &(process_id, _)) in cut_off.iter().enumerate() {
+            let (node, span) = (harness.testbed.get_node_name(index), Span::until_now(start));
+            harness.history.append(&Record::Cutoff { process_id, node, span });
+        }
+        audit_for(harness, &spec.workload, MAX_AGE, put_on_substitutes)?;
     }
     Ok(())
 }

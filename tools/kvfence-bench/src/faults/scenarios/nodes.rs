@@ -81,7 +81,7 @@ fn put_prompts_anywhere(harness: &mut Harness) -> Result<()> {
         workload.write_ahead = Some(millis(offset * 1000 / workload.prompts_per_second));
         let (prompt, index) =
             (workload.draw_prompt(&mut harness.random)?, harness.random.random_range(0..nodes.len()));
-        harness.auditor.put_copies(&mut nodes, index, &prompt)?;
+        harness.auditor.put_copies(&mut nodes, index, &prompt, None)?;
     }
     Ok(())
 }
