@@ -34,7 +34,6 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(50);
 /// From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
-const TCP_RTO_MAX_MS: libc::c_int = 44;
 
 static IS_RETRANSMISSION_TIMEOUT_REFUSED: AtomicBool = AtomicBool::new(false);
 
@@ -166,13 +165,6 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 pub(crate) fn limit_retransmission_time(stream: &TcpStream) {
     // Some sandboxes lack the option.
     _ = SockRef::from(stream).set_tcp_user_timeout(Some(DEAD_PEER_TIMEOUT));
-}
-
-/// Keeps `stream` open through a partition of `timeout`, and makes it retransmit within a second after one. Before
-/// Linux 6.15, that takes up to two minutes.
-pub fn retransmit_until(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
-    _ = set_option(stream, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, 1000);
-    SockRef::from(stream).set_tcp_user_timeout(Some(timeout))
 }
 
 /// On one host the receiver copies straight out of the sender's socket buffer, which is faster while

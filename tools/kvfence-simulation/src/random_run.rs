@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kvfence_core::membership::{PurgeScope, Timing};
+use kvfence_core::ring::MemberState;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -13,6 +14,7 @@ use crate::checker::{Counters, Violation};
 use crate::context::Settings;
 use crate::fault::{Defect, Fault};
 use crate::network::{HostId, Noise, STORE_HOST};
+use crate::node::Node;
 use crate::world::World;
 
 const FAULT_KIND_COUNT: u32 = 21;
@@ -284,7 +286,8 @@ fn run_interrupted_move(world: &mut World, random: &mut SmallRng) {
     world.run_for(duration);
 }
 
-/// Delays a drain until the sender's last lease is nearly over, and then pauses receivers for less than a lease.
+/// Delays a drain until the sender's last lease is nearly over, and then pauses receivers for less than a lease. The
+/// sender may miss a purge.
 fn run_late_move(world: &mut World, random: &mut SmallRng) {
     let nodes = world.list_node_hosts();
     let sender = *nodes.choose(random).expect("the world has a node");
@@ -292,8 +295,14 @@ fn run_late_move(world: &mut World, random: &mut SmallRng) {
     let delay = Duration::from_secs_f64(random.random_range(2.0..5.0));
     world.inject_fault(Fault::Cut(vec![sender], others.clone(), delay));
     world.inject_fault(Fault::Drain(sender));
-    world.run_for(Duration::from_millis(10));
+    world.run_until(Duration::from_secs(1), |world| {
+        let get_state = |node: &Node| node.state.get_move_progress().member_state;
+        world.nodes.get(&sender).and_then(get_state).is_none_or(|state| state == MemberState::Standby)
+    });
     world.inject_fault(Fault::Cut(vec![sender], vec![STORE_HOST], MAX_FAULT_DURATION));
+    if let Some(&host) = others.choose(random).filter(|_| random.random()) {
+        world.inject_fault(draw_purge(host, random));
+    }
     world.run_for(delay);
     run_until_move_get(world, random);
     let duration = Duration::from_secs_f64(random.random_range(2.0..4.0));

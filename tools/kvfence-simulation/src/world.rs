@@ -413,7 +413,7 @@ impl World {
     fn replace_store(&mut self, store: MemoryStore) {
         self.store = store;
         self.context.checker.observe_store_loss(self.read_ring(), self.context.network.now);
-        if self.context.has_defect(Defect::SkipQuarantine) {
+        if self.context.has_defect(Defect::SkipQuarantine) && self.context.settings.is_new_cluster {
             self.create_generation();
         }
     }

@@ -323,11 +323,13 @@ impl Node {
             Output::BeginEpoch(epoch, history) => {
                 context.checker.record_epoch_begin(self.host, epoch);
                 // Only a defect leaves a store here.
-                self.previous_store = self.state.end_epoch();
+                self.previous_store =
+                    self.state.end_epoch().filter(|_| context.has_defect(Defect::KeepBlocksAcrossEpochs));
                 self.last_purge = history.get_last_position();
                 self.state.begin_epoch(epoch, history);
             }
             Output::EndEpoch if context.has_defect(Defect::KeepBlocksAcrossEpochs) => {}
+            Output::EndEpoch | Output::SetLease(None) if context.has_defect(Defect::SkipLeaseCheck) => {}
             Output::EndEpoch => self.state.end_epoch().expect("an epoch has begun").close(),
             Output::ApplyPurge(..) if context.has_defect(Defect::SkipPurge) => {}
             Output::ApplyPurge(position, scope) => {
