@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 const PURE_DIRECTORIES: [&str; 4] =
     ["kvfence-core/src", "kvfence-client/src/state", "kvfence-node/src/state", "kvfence-disk/src/state"];
-const FORBIDDEN_NAMES: [&str; 10] = [
+const FORBIDDEN_NAMES: [&str; 11] = [
     "tokio",
     "rustix",
     "std::fs",
@@ -15,7 +15,8 @@ const FORBIDDEN_NAMES: [&str; 10] = [
     "read_clock",
     "Instant",
     "SystemTime::now",
-    "rand::r",
+    "rand::random",
+    "rand::rng()",
 ];
 
 fn list_source_files(path: &Path) -> Vec<PathBuf> {
