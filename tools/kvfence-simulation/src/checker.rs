@@ -270,7 +270,7 @@ impl Checker {
         history.is_removed && !history.has_frozen_clock
     }
 
-    fn has_frozen_clock(&self, epoch: Epoch) -> bool {
+    pub fn has_frozen_clock(&self, epoch: Epoch) -> bool {
         self.epochs[&epoch].has_frozen_clock
     }
 

@@ -58,7 +58,9 @@ impl Node {
             return false;
         };
         let namespace = Namespace { block_bytes: PAYLOAD_BYTES, ..miss.namespace.clone() };
-        !ring.version.has_newer_members(&self.state.get_ring().version)
+        // A clock that stops later revives expired blocks when it is read during the freeze.
+        !context.checker.has_frozen_clock(store.epoch())
+            && !ring.version.has_newer_members(&self.state.get_ring().version)
             && !self.state.get_move_progress().is_scan_pending
             && store.get(&namespace, &miss.key, clock).is_some_and(|(block, _)| {
                 context.checker.is_committed_before(&read_payload(&block), miss.started_at)
