@@ -1,5 +1,7 @@
 # A default that serves through an etcd outage
 
+The default has changed since: see [outage-measurements.md](outage-measurements.md).
+
 ## Problem
 
 With default flags, hits stop 5.5 s into an etcd outage, and a restart of all members that outlasts the leases empties every
