@@ -35,5 +35,5 @@ Those were copies with different anchors, whose writer was cut off from the olde
 
 ## False misses
 
-In `join-leave`, `rolling-restart` and `client-cutoff`, any `not_found` after a confirmation of the block is a violation, with no allowance for propagation. Real clients write only
+In `join-leave`, `ring-churn`, `rolling-restart` and `client-cutoff`, any `not_found` after a confirmation of the block is a violation, with no allowance for propagation. Real clients write only
 to targets, so in `join-leave` the auditor offers the next prompts to random nodes. That catches a node which accepts a block where no reader looks.

@@ -56,6 +56,7 @@ define_scenario_tests! {
     purge: "purge",
     purge_restart: "purge-restart",
     quota: "quota",
+    ring_churn: "ring-churn",
     rolling_restart: "rolling-restart",
     short_pauses: "short-pauses",
     soak: "soak" "--duration=12s",

@@ -57,6 +57,11 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("node-crash", nodes::crash_nodes, "A quick restart; the loss of several nodes and of all")
         .configure_with(|config| config.node_count = 6),
     Scenario::new("join-leave", nodes::join_and_leave, "Added nodes and a graceful leave"),
+    Scenario::new(
+        "ring-churn",
+        nodes::overlap_ring_changes,
+        "Overlapping joins, drains and pauses, with idle and new clients",
+    ),
     Scenario::new("rolling-restart", nodes::restart_sequentially, "SIGTERM and restart of each node in turn"),
     Scenario::new(
         "drain-faults",

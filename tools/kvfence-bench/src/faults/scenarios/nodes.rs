@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use super::millis;
 use crate::faults::harness::{FAILED_READS, HITS, Harness};
@@ -72,6 +73,37 @@ pub fn join_and_leave(harness: &mut Harness) -> Result<()> {
         harness.testbed.wait_for_removal(epoch)?;
     }
     harness.expect_recovery("two graceful leaves").map(drop)
+}
+
+/// Doubles the ring while two nodes drain and another pauses within its lease. One load is idle meanwhile, so it
+/// continues with an old ring, and one starts during the changes.
+pub fn overlap_ring_changes(harness: &mut Harness) -> Result<()> {
+    harness.history.append(&Record::BlocksAreKept);
+    harness.history.append(&Record::MinMovedCount(100));
+    let [_, idle_load] = harness.start_default_loads()?;
+    for _ in 0..harness.select_form(2, 4) {
+        let mut indexes = harness.testbed.list_running_nodes();
+        indexes.shuffle(&mut harness.random);
+        let (leaving_indexes, paused_index) = (&indexes[..2], indexes[2]);
+        put_prompts_anywhere(harness)?;
+        harness.get_load_process(idle_load)?.pause()?;
+        harness.add_note(format!("terminate nodes {leaving_indexes:?} and add four"));
+        harness.testbed.begin_termination(leaving_indexes[0])?;
+        harness.testbed.add_nodes(4)?;
+        harness.testbed.begin_termination(leaving_indexes[1])?;
+        harness.pause_node(paused_index)?;
+        harness.run_for(harness.get_member_timeout() / 4);
+        harness.resume_node(paused_index)?;
+        let new_load = harness.start_load("new", &harness.create_load_spec())?;
+        for &index in leaving_indexes {
+            let status = harness.testbed.wait_for_exit(index)?;
+            harness.require(status.success(), format!("node {index} left with {status}"));
+        }
+        harness.get_load_process(idle_load)?.resume()?;
+        harness.expect_recovery("overlapping joins and drains")?;
+        harness.stop_load(new_load)?;
+    }
+    Ok(())
 }
 
 /// Offers each of the load's next prompts to a random node. The load must find every block that the node accepts.
