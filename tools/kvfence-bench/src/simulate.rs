@@ -10,7 +10,7 @@ mod sizing;
 use std::collections::HashSet;
 use std::process::ExitCode;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_MEMBER_COUNT};
 use kvfence_core::ring::RunLayout;
@@ -61,7 +61,7 @@ struct StreamOptions {
     /// Block size; with several, each prompt has one of them
     #[arg(long, value_name = "SIZE,...", value_delimiter = ',', default_value = "2MiB")]
     block_bytes: Vec<ByteSize>,
-    /// Varies the workload: scans, shifts, drift, conversations, cycle, system-prompts, tree, retries
+    /// Varies the workload tellwick: scans, shifts, drift, conversations, cycle, system-prompts, tree, retries
     /// or version-change
     #[arg(long, value_name = "NAME", conflicts_with = "trace")]
     pattern: Option<Pattern>,
@@ -118,9 +118,10 @@ impl StreamOptions {
                 anyhow::bail!("--memory is {memory}; expected at least one block of {footprint}");
             }
         }
-        let requests = match self.pattern.zip(self.workload.get_tellwick()) {
-            Some((pattern, workload)) => pattern.generate_requests(
-                &workload,
+        self.workload.check_flags()?;
+        let requests = match self.pattern {
+            Some(pattern) => pattern.generate_requests(
+                &self.workload.get_tellwick().context("--pattern needs --workload tellwick")?,
                 self.workload.duration.unwrap_or(WorkloadOptions::DEFAULT_DURATION),
             )?,
             None => self.workload.load_requests()?,

@@ -109,7 +109,7 @@ impl WorkloadOptions {
     }
 
     /// Refuses the flags that the selected workload would ignore.
-    fn check_flags(&self) -> anyhow::Result<()> {
+    pub(crate) fn check_flags(&self) -> anyhow::Result<()> {
         let flags = match self.workload {
             None => vec![],
             Some(WorkloadName::Tellwick) => {

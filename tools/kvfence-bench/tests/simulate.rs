@@ -70,3 +70,16 @@ fn a_host_cache_saves_nodes_and_tls_costs_nodes() {
     // The stream reads at least 2,000 blocks of 2 MiB a second, and the links must carry twice that.
     assert!(plain as f64 * 25e9 / 8.0 >= 2.0 * 2000.0 * f64::from(2 << 20), "{results:?}");
 }
+
+#[test]
+fn a_pattern_refuses_the_flags_that_it_would_ignore() {
+    for (flags, cause) in [("agents", "--pattern needs"), ("tellwick --speed 2", "--speed cannot")] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kvfence-bench"));
+        command.args(["simulate", "--pattern=scans", "--workload"]).args(flags.split(' '));
+        let output = command.output().unwrap();
+        assert!(
+            !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(cause),
+            "{output:?}"
+        );
+    }
+}
