@@ -91,7 +91,10 @@ pub(super) fn purge_tenant(
     model_version: Option<&str>,
     meanwhile: impl FnOnce(&mut Harness) -> Result<()>,
 ) -> Result<Span> {
-    run_purge(harness, PurgeCall::new(tenant, model_version, PURGE_TIMEOUT), meanwhile)
+    let mut call = PurgeCall::new(tenant, model_version, PURGE_TIMEOUT);
+    // Only the coordinator knows that its cluster is new.
+    call.are_old_nodes_stopped = harness.testbed.config.uses_etcd;
+    run_purge(harness, call, meanwhile)
 }
 
 /// Like [`purge_tenant`], with the statement that only the ring's members serve.
