@@ -80,5 +80,7 @@ on a machine with more threads than cores, where runs differ by up to 40%.
 
 Listing all targets of each run made a hit on 480 nodes about a quarter slower. The first target is now found with one pass over the members.
 
-The client did not become smaller: `state/` has about 650 more lines without tests. The guessing code is gone, but separate steps for reads and writes, the table of timers,
+`kvfence-simulation measure kill pause --compute-time-per-block 20ms` recomputes 210 s for either fault, as on 78f19f5 (one seed).
+
+The client did not become smaller: `state/` has about 700 more lines without tests. The guessing code is gone, but separate steps for reads and writes, the table of timers,
 the adoption of rings and the inquiry for ages, which replaces 935 lines of the node, take more.
