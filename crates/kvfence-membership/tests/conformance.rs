@@ -61,7 +61,7 @@ async fn check_revisions(store: &mut StoreClient) {
     assert!(created.revision < updated.revision && updated.revision < deleted.revision);
     assert_eq!((unchanged.revision, unchanged.entries.len()), (deleted.revision, 0));
     assert_eq!(updated.entries[0].create_revision, created.revision);
-    assert_eq!(updated.entries[0].modify_revision, updated.revision);
+    assert_eq!((updated.entries[0].modify_revision, updated.entries[0].put_count), (updated.revision, 2));
     assert_eq!(recreated.entries[0].create_revision, recreated.revision);
     assert_eq!(store.execute(&Transaction::default()).await.unwrap().revision, recreated.revision);
 }

@@ -20,6 +20,7 @@ mod purge_log;
 mod reachability;
 pub mod records;
 mod ring_cache;
+mod ring_change;
 mod rollback;
 mod snapshot;
 pub mod store;

@@ -1,4 +1,5 @@
-//! A node's copy of the keys that define the ring, which it updates by reading only the modified ones.
+//! A node's copy of the keys that define the ring, which it updates from the version key or by a scan of the
+//! modified keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,12 +10,13 @@ use super::records::{
     FormatError, LostRegistration, Registration, Settings, Stored, bump_member_version, bump_version,
     delete_key, put_value,
 };
+use super::ring_change::find_missed_changes;
 use super::snapshot::Snapshot;
 use super::store::{Condition, Entry, Selector, Transaction, Write};
 use crate::ring::{Epoch, Member, Ring, RingVersion};
 
-/// The keys under [`keys::REMOVED`] are deleted once there are more than this, and more than members. Every node then
-/// reads the whole ring, which thus costs one record for each removal.
+/// The keys under [`keys::REMOVED`] are deleted once there are more than this, and more than members. A node that scans across
+/// that reads the whole ring, which thus costs one record for each removal.
 const MIN_COMPACTED_COUNT: usize = 64;
 
 /// The record of a member or of a lost node.
@@ -62,6 +64,7 @@ pub(super) struct RingCache {
     /// By incarnation, with the name.
     members: BTreeMap<u64, (Arc<str>, Stored<Registration>)>,
     lost: BTreeMap<u64, Stored<LostRegistration>>,
+    member_revision: u64,
     removed_count: usize,
     ring: Arc<Ring>,
     /// Whether the last result had `version`.
@@ -71,14 +74,24 @@ pub(super) struct RingCache {
 impl RingCache {
     pub fn new(keys: RingKeys) -> Self {
         let (members, lost, ring) = Default::default();
-        Self { keys, version: None, settings: None, members, lost, removed_count: 0, ring, is_current: false }
+        Self {
+            keys,
+            version: None,
+            settings: None,
+            members,
+            lost,
+            member_revision: 0,
+            removed_count: 0,
+            ring,
+            is_current: false,
+        }
     }
 
     pub fn require_full_read(&mut self) {
         (self.version, self.is_current) = (None, false);
     }
 
-    /// Returns the read that updates the cache.
+    /// Returns the scan that updates the cache if the version key does not.
     pub fn select_changes(&self) -> Selector {
         let prefix = self.keys.format_key(keys::RING);
         match &self.version {
@@ -87,43 +100,78 @@ impl RingCache {
         }
     }
 
-    /// Applies a result that has read the version key and, if any, the `changes` that [`RingCache::select_changes`] had
+    /// Applies a result that has read the version key and, if any, the `scan` that [`RingCache::select_changes`] had
     /// returned. Returns whether it has built a ring.
-    pub fn apply_snapshot(&mut self, snapshot: &Snapshot, changes: Option<&Selector>) -> bool {
-        let get_entry = |version: &Option<Stored<u64>>| version.as_ref().map(|version| version.entry.clone());
-        self.is_current = self.version.is_some() && get_entry(&self.version) == get_entry(&snapshot.version);
+    pub fn apply_snapshot(&mut self, snapshot: &Snapshot, scan: Option<&Selector>) -> bool {
+        self.is_current = self
+            .version
+            .as_ref()
+            .zip(snapshot.version.as_ref())
+            .is_some_and(|(known, current)| known.entry == current.entry);
         let Some(version) = snapshot.version.as_ref().filter(|_| !self.is_current) else { return false };
-        let mut member_revision = self.ring.version.member_revision;
-        match changes {
-            Some(Selector::Prefix(_)) => (*self, member_revision) = (Self::new(self.keys.clone()), 0),
-            Some(changes) if *changes == self.select_changes() && !snapshot.has_compaction => {}
-            Some(_) => {
-                self.require_full_read();
-                return false;
+        if let Some(changes) = self.decode_missed_changes(&version.entry) {
+            changes.iter().for_each(|change| self.apply_puts(change));
+        } else {
+            match scan {
+                Some(Selector::Prefix(_)) => *self = Self::new(self.keys.clone()),
+                Some(scan) if *scan == self.select_changes() && !snapshot.has_compaction => {}
+                Some(_) => {
+                    self.require_full_read();
+                    return false;
+                }
+                None => return false,
             }
-            None => return false,
+            self.apply_puts(snapshot);
         }
-        self.settings = snapshot.settings.clone().or(self.settings.take());
-        self.members.retain(|_, (name, _)| !snapshot.members.contains_key(name));
-        for (name, member) in &snapshot.members {
-            self.members.insert(member.value.incarnation, (name.clone(), member.clone()));
-        }
-        for lost in &snapshot.lost {
-            self.members.remove(&lost.value.registration.incarnation);
-            self.lost.insert(lost.value.registration.incarnation, lost.clone());
-        }
-        for incarnation in &snapshot.removed {
-            self.members.remove(incarnation);
-            self.lost.remove(incarnation);
-        }
-        self.removed_count += snapshot.removed.len();
+        let (generation, revision) = (self.keys.generation, version.entry.modify_revision);
         self.ring = Arc::new(self.build_ring(RingVersion {
-            generation: self.keys.generation,
-            revision: version.entry.modify_revision,
-            member_revision: snapshot.member_revision.unwrap_or(member_revision),
+            generation,
+            revision,
+            member_revision: self.member_revision,
         }));
         (self.version, self.is_current) = (Some(version.clone()), true);
         true
+    }
+
+    fn decode_missed_changes(&self, version: &Entry) -> Option<Vec<Snapshot>> {
+        let changes = find_missed_changes(&self.version.as_ref()?.entry, version)?;
+        changes
+            .iter()
+            .map(|change| Snapshot::decode(Some(&self.keys), &change.build_entries(&self.keys)).ok())
+            .collect()
+    }
+
+    /// Applies the keys that one or more changes have put. A known record keeps its create revision.
+    fn apply_puts(&mut self, puts: &Snapshot) {
+        if let Some(mut settings) = puts.settings.clone() {
+            settings.entry.create_revision =
+                self.settings.as_ref().unwrap_or(&settings).entry.create_revision;
+            self.settings = Some(settings);
+        }
+        self.member_revision = puts.member_revision.unwrap_or(self.member_revision);
+        self.members.retain(|incarnation, (name, _)| {
+            puts.members.get(name).is_none_or(|member| member.value.incarnation == *incarnation)
+        });
+        for (name, member) in &puts.members {
+            let mut member = member.clone();
+            if let Some((_, known)) = self.members.get(&member.value.incarnation) {
+                member.entry.create_revision = known.entry.create_revision;
+            }
+            self.members.insert(member.value.incarnation, (name.clone(), member));
+        }
+        for lost in &puts.lost {
+            self.members.remove(&lost.value.registration.incarnation);
+            self.lost.insert(lost.value.registration.incarnation, lost.clone());
+        }
+        for incarnation in &puts.removed {
+            self.members.remove(incarnation);
+            self.lost.remove(incarnation);
+        }
+        self.removed_count = puts.removed.len() + if puts.has_compaction { 0 } else { self.removed_count };
+    }
+
+    pub fn get_version(&self) -> Option<&Entry> {
+        self.version.as_ref().map(|version| &version.entry)
     }
 
     fn build_ring(&self, version: RingVersion) -> Ring {

@@ -83,6 +83,8 @@ pub struct Entry {
     pub create_revision: u64,
     /// The revision of the key's last put.
     pub modify_revision: u64,
+    /// The number of puts since the key was last absent.
+    pub put_count: u64,
 }
 
 /// The result of a [`Transaction`].
@@ -133,12 +135,16 @@ impl MemoryStore {
     fn apply_write(&mut self, write: &Write, revision: u64) {
         match write {
             Write::Put(key, value) => {
-                let create_revision = self.entries.get(key).map_or(revision, |entry| entry.create_revision);
+                let (create_revision, put_count) = self
+                    .entries
+                    .get(key)
+                    .map_or((revision, 1), |entry| (entry.create_revision, entry.put_count + 1));
                 let entry = Entry {
                     key: key.clone(),
                     value: value.clone(),
                     create_revision,
                     modify_revision: revision,
+                    put_count,
                 };
                 self.entries.insert(key.clone(), entry);
                 self.revision = revision;

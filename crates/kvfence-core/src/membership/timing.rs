@@ -48,6 +48,12 @@ impl Timing {
         self.heartbeat_interval() / 2048 * member_count.clamp(8, 2048) as u32
     }
 
+    /// The shortest time between two scans of a ring of `member_count` by one node. The store thus does at most 256 in
+    /// each heartbeat interval, and keeps time for the heartbeats.
+    pub fn scan_spacing(&self, member_count: usize) -> Duration {
+        self.heartbeat_interval() / 256 * member_count as u32
+    }
+
     /// The time between attempts after an error, and between reads while waiting to join.
     pub fn retry_interval(&self) -> Duration {
         self.member_timeout / 30

@@ -57,6 +57,7 @@ impl KeySpace {
                 value: pair.value,
                 create_revision: pair.create_revision.try_into()?,
                 modify_revision: pair.mod_revision.try_into()?,
+                put_count: pair.version.try_into()?,
             })
         });
         Ok(TransactionResult {

@@ -127,8 +127,8 @@ impl Joiner {
         {
             view.publish_ring(process);
         }
-        if !view.cache.is_current() {
-            self.request_read(process);
+        if let Some(scan_time) = view.get_scan_time() {
+            self.next_read_at = scan_time.clamp(now, now + timing.heartbeat_interval());
             return Vec::new();
         }
         let is_own = |record: &Record<'_>| process.incarnations.contains(record.registration.incarnation);

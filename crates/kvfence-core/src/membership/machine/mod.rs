@@ -18,6 +18,7 @@ use self::view::{Action, View, ViewReads};
 use super::directory::rank_ring;
 use super::interface::{Config, Output, Phase, PurgeError, Statistics};
 use super::records::{Fingerprint, FormatError, NO_SECRET, PurgePosition, Summary};
+use super::ring_change::attach_changes;
 use super::snapshot::Snapshot;
 use super::store::{Transaction, TransactionResult};
 use crate::purge::PurgeRequest;
@@ -101,8 +102,13 @@ impl Machine {
         if self.pending.is_none()
             && !has_unapplied_purge
             && !self.has_left()
-            && let Some((transaction, purpose)) = self.plan_transaction(now)
+            && let Some((mut transaction, purpose)) = self.plan_transaction(now)
         {
+            if let Some(view) = self.get_view() {
+                // A joiner's transactions are not conditional on a heartbeat, so they may reach a history without its reads.
+                let known = view.cache.get_version().filter(|_| matches!(self.role, Role::Member(_)));
+                attach_changes(&mut transaction, view.get_keys(), known);
+            }
             self.has_just_acted = matches!(purpose, Purpose::Action { .. });
             self.pending = Some((purpose, now));
             self.process.outputs.push_back(Output::Transact(transaction));

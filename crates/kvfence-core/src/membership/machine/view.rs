@@ -48,14 +48,19 @@ pub(super) struct View {
     pub cache: RingCache,
     pub neighbors: Neighbors,
     pub monitor: Monitor,
-    /// Whether the last result changed the ring. Changes come in bursts, so the next transaction reads it too.
-    is_changing: bool,
+    /// The time from which the node may scan the ring again.
+    next_scan_at: Timestamp,
 }
 
 impl View {
     pub fn new(generation: Generation) -> Self {
         let cache = RingCache::new(RingKeys::new(generation));
-        Self { cache, neighbors: Neighbors::default(), monitor: Monitor::default(), is_changing: false }
+        Self {
+            cache,
+            neighbors: Neighbors::default(),
+            monitor: Monitor::default(),
+            next_scan_at: Timestamp::ZERO,
+        }
     }
 
     pub fn get_keys(&self) -> &RingKeys {
@@ -81,6 +86,11 @@ impl View {
         }
     }
 
+    /// Returns the time of the next scan, if the cache needs one.
+    pub fn get_scan_time(&self) -> Option<Timestamp> {
+        (!self.cache.is_current()).then_some(self.next_scan_at)
+    }
+
     /// Chooses to read the heartbeats of the predecessors and of `others`, or all with `reads_all`.
     pub fn plan_reads(
         &self,
@@ -97,7 +107,7 @@ impl View {
             && predecessors().all(|incarnation| self.monitor.is_silent(incarnation, silence, now));
         let reads_all = reads_all || is_alone;
         ViewReads {
-            ring: (reads_all || self.is_changing || !self.cache.is_current())
+            ring: (reads_all || self.get_scan_time().is_some_and(|time| time <= now))
                 .then(|| self.cache.select_changes()),
             heartbeats: if reads_all {
                 HeartbeatSelection::All
@@ -133,14 +143,17 @@ impl View {
         now: Timestamp,
     ) -> bool {
         process.counters.ring_read_count += u64::from(matches!(reads.ring, Some(Selector::Prefix(_))));
-        self.is_changing = self.cache.apply_snapshot(snapshot, reads.ring.as_ref());
-        if self.is_changing {
+        let has_changed = self.cache.apply_snapshot(snapshot, reads.ring.as_ref());
+        if has_changed {
+            if reads.ring.is_some() {
+                self.next_scan_at = now + process.config.timing.scan_spacing(self.count_members());
+            }
             self.neighbors = Neighbors::select(self.cache.get_ring(), &process.config.name);
             let limit = self.cache.get_settings().longest_outage_limit;
             process.longest_outage_limit = process.longest_outage_limit.max(limit);
         }
         self.monitor.observe_heartbeats(&self.cache, &reads.heartbeats, &snapshot.heartbeats, now);
-        self.is_changing
+        has_changed
     }
 
     pub fn publish_ring(&self, process: &mut Process) {

@@ -45,6 +45,8 @@ pub struct StoreLoad {
     pub transaction_count: u64,
     pub conflict_count: u64,
     pub entry_count: u64,
+    /// Reads of the ring's keys, each of which visits all members.
+    pub scan_count: u64,
 }
 
 #[derive(Default)]
@@ -141,6 +143,9 @@ impl Cluster {
                     let result = self.store.execute(&transaction);
                     self.load.transaction_count += 1;
                     self.load.conflict_count += u64::from(!result.succeeded);
+                    self.load.scan_count +=
+                        transaction.reads.iter().filter(|read| read.get_start().ends_with("/ring/")).count()
+                            as u64;
                     self.load.entry_count += result.entries.len() as u64;
                     node.delayed_result = Some((self.now + node.result_delay, result));
                 }

@@ -101,6 +101,20 @@ fn mass_start_and_later_changes_load_the_store_linearly() {
     assert!(transaction_count < NODE_COUNT * 12, "{transaction_count}");
     assert!(cluster.load.entry_count - before.entry_count < transaction_count * 20, "{:?}", cluster.load);
     assert_eq!(cluster.get_statistics(0).ring_read_count, read_count);
+
+    // Only the joiner and the oldest member scan the ring, also for a drain, a leave and a crash.
+    cluster.run_for(SECOND * 2);
+    cluster.access_machine(9).start_drain();
+    cluster.run_for(SECOND * 2);
+    cluster.access_machine(9).start_leave();
+    cluster.run_for(SECOND * 8);
+    cluster.nodes[9..11].iter_mut().for_each(|node| node.is_running = false);
+    cluster.run_for(SECOND * 10);
+    let scan_count = cluster.load.scan_count - before.scan_count;
+    assert!(scan_count < NODE_COUNT / 2, "{scan_count}");
+    let ring = cluster.read_ring();
+    assert_eq!(ring.members.len() as u64, NODE_COUNT - 1);
+    assert!(cluster.nodes.iter().all(|node| !node.is_running || *node.ring == ring));
 }
 
 #[test]

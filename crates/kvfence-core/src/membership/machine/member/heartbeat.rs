@@ -39,15 +39,17 @@ impl Member {
         if self.schedule.is_urgent || self.has_news(process) {
             return earliest;
         }
-        let is_waiting =
-            self.is_joining(process) || self.aggregates_progress() || self.awaits_acknowledgements();
+        let is_waiting = (self.is_joining(process) && self.view.cache.is_current())
+            || self.aggregates_progress()
+            || self.awaits_acknowledgements();
         let interval = if is_waiting {
             self.schedule.interval.min(timing.retry_interval())
         } else {
             self.schedule.interval
         };
         let time = self.schedule.sent_at + interval;
-        self.final_waits.get_next_end_time().map_or(time, |end_time| end_time.min(time)).max(earliest)
+        let other_times = [self.final_waits.get_next_end_time(), self.view.get_scan_time()];
+        other_times.into_iter().flatten().fold(time, Timestamp::min).max(earliest)
     }
 
     /// Brings the next heartbeat forward.
@@ -55,12 +57,11 @@ impl Member {
         self.schedule.is_urgent = true;
     }
 
-    /// Whether the next heartbeat has something to write or to read that others wait for.
+    /// Whether the next heartbeat has something to write that others wait for.
     fn has_news(&self, process: &Process) -> bool {
         let (stored, registration) = (&self.record.heartbeat.value, &self.record.registration.value);
         let removers = self.view.neighbors.successors.iter().map(|member| member.epoch.incarnation);
-        !self.view.cache.is_current()
-            || stored.last_purge != self.log.get_last_sequence()
+        stored.last_purge != self.log.get_last_sequence()
             || (self.standing.has_transition && stored.progress != self.get_own_progress())
             // An outage can be survived only with the removers that the store has.
             || !removers.eq(stored.removers.iter().copied())
@@ -120,7 +121,7 @@ impl Member {
             ..Heartbeat::default()
         };
         writes.push(put_value(self.record.heartbeat.entry.key.clone(), &heartbeat));
-        let registration_writes = self.plan_registration(process);
+        writes.extend(self.plan_registration(process));
         if self.standing.age_rank < SUMMARY_WRITER_COUNT {
             writes.push(put_value(keys.format_summary_key(), &self.view.build_summary()));
         }
@@ -130,16 +131,13 @@ impl Member {
 
         let dependents = self.view.monitor.iterate_dependents(incarnation).take(MAX_DEPENDENT_COUNT);
         let reads_all = self.aggregates_progress() || self.needs_all_heartbeats();
-        let mut view = self.view.plan_reads(
+        let view = self.view.plan_reads(
             BTreeSet::from_iter(dependents.chain([incarnation])),
             reads_all,
             process,
             now,
         );
-        if !registration_writes.is_empty() {
-            view.ring = Some(self.view.cache.select_changes());
-        }
-        writes.extend(registration_writes);
+
         let counted_purges = self.calls.list_uncounted();
         let mut reads = self.view.list_selectors(&view);
         let own_keys = [
