@@ -154,6 +154,20 @@ impl Monitor {
         Some(silent_since.or(self.lost_since.get(&incarnation).copied())? + outage_limit)
     }
 
+    /// Returns the first time after `now` at which a record of the last result will have been silent for long enough.
+    pub fn find_next_removal_time(&self, cache: &RingCache, now: Timestamp) -> Option<Timestamp> {
+        let times =
+            self.peers.iter().filter(|(_, peer)| peer.is_current).filter_map(|(incarnation, peer)| {
+                Some(
+                    peer.silent_since
+                        + compute_removal_silence(
+                            cache.find_record(*incarnation)?.registration.member_timeout,
+                        ),
+                )
+            });
+        times.filter(|time| now < *time).min()
+    }
+
     /// Returns the steps that are safe at `now` for the records in the last result. `nonce` must be random.
     pub fn plan_removals(
         &self,
@@ -167,7 +181,7 @@ impl Monitor {
             let Some(record) = cache.find_record(*incarnation) else { continue };
             let (silence, timeout) =
                 (now.duration_since(peer.silent_since), record.registration.member_timeout);
-            if silence < timeout {
+            if silence < compute_removal_silence(timeout) {
                 continue;
             }
             let step = SilentRecord { cache, record, silence, nonce: nonce ^ incarnation };
@@ -182,6 +196,12 @@ impl Monitor {
         }
         removals
     }
+}
+
+/// Returns the silence after which a record may be removed. A whole `member_timeout` has then passed even if
+/// this clock is fast.
+fn compute_removal_silence(member_timeout: Duration) -> Duration {
+    member_timeout * 21 / 20
 }
 
 /// Returns the revision at which the node itself wrote `heartbeat`.

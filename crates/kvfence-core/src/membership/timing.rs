@@ -48,10 +48,10 @@ impl Timing {
         self.heartbeat_interval() / 2048 * member_count.clamp(8, 2048) as u32
     }
 
-    /// The shortest time between two scans of a ring of `member_count` by one node. The store thus does at most 256 in
-    /// each heartbeat interval, and keeps time for the heartbeats.
+    /// The shortest time between two scans of a ring of `member_count` by one node. Up to 1,024 members, the store
+    /// thus visits at most 2^18 keys in each heartbeat interval, which takes etcd 0.4 s.
     pub fn scan_spacing(&self, member_count: usize) -> Duration {
-        self.heartbeat_interval() / 256 * member_count as u32
+        self.heartbeat_interval() * (member_count * member_count.min(1024)) as u32 / (1 << 18)
     }
 
     /// The time between attempts after an error, and between reads while waiting to join.

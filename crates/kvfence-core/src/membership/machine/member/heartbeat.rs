@@ -48,7 +48,8 @@ impl Member {
             self.schedule.interval
         };
         let time = self.schedule.sent_at + interval;
-        let other_times = [self.final_waits.get_next_end_time(), self.view.get_scan_time()];
+        let other_times =
+            [self.final_waits.get_next_end_time(), self.view.get_scan_time(), self.schedule.removal_at];
         other_times.into_iter().flatten().fold(time, Timestamp::min).max(earliest)
     }
 
@@ -105,7 +106,7 @@ impl Member {
     }
 
     pub fn plan_heartbeat(&mut self, process: &mut Process, now: Timestamp) -> (Transaction, HeartbeatReads) {
-        (self.schedule.sent_at, self.schedule.is_urgent) = (now, false);
+        (self.schedule.sent_at, self.schedule.removal_at, self.schedule.is_urgent) = (now, None, false);
         // Retries after store errors are not paced, and must not delay the heartbeats that follow them.
         let spacing = process.config.timing.heartbeat_spacing(self.view.count_members());
         self.schedule.paced_at = self.schedule.paced_at.clamp(now, now + spacing * BURST_COUNT) + spacing;
@@ -202,6 +203,7 @@ impl Member {
         if self.view.apply_snapshot(&reads.view, snapshot, process, now) {
             self.adopt_ring(process);
         }
+        self.schedule.removal_at = self.view.monitor.find_next_removal_time(&self.view.cache, now);
         self.stored_progress = snapshot.progress;
         self.lease.confirm_revision(snapshot.progress.ring_read);
         let has_all_heartbeats =

@@ -68,6 +68,8 @@ struct Schedule {
     interval: Duration,
     /// The time of the next heartbeat if all had kept their spacing. One may precede it by [`BURST_COUNT`] spacings.
     paced_at: Timestamp,
+    /// The time of the heartbeat after which a silent record can be removed.
+    removal_at: Option<Timestamp>,
     /// Whether the next heartbeat should follow as soon as the ring's size allows.
     is_urgent: bool,
 }
@@ -142,7 +144,13 @@ impl Member {
             record,
             last_sequence: 0,
             standing: Standing::default(),
-            schedule: Schedule { sent_at, paced_at: sent_at, interval: Duration::ZERO, is_urgent: true },
+            schedule: Schedule {
+                sent_at,
+                paced_at: sent_at,
+                removal_at: None,
+                interval: Duration::ZERO,
+                is_urgent: true,
+            },
             lease,
             published_end: Timestamp::ZERO,
             run: GapFreeRun::new(epoch.revision, now),
