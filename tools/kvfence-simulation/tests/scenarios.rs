@@ -248,7 +248,7 @@ fn purge_flood_costs_no_node_its_lease_or_its_epoch() {
 
 #[test]
 fn idle_load_on_the_store_is_linear_in_the_node_count() {
-    let mut cluster = Cluster::start(0, create_outage_settings(480));
+    let mut cluster = Cluster::start(0, Settings::new(480));
     let before = cluster.world.get_counters();
     cluster.world.run_for(SECOND * 10);
     let after = cluster.world.get_counters();

@@ -121,9 +121,10 @@ pub struct Statistics {
     pub lost_member_count: u64,
     /// Rings with other secrets that send heartbeats under the cluster name.
     pub foreign_ring_count: u64,
-    /// Whether one of those is larger than the node's ring, or is older and as large.
+    /// Whether one of those is larger than the node's ring, or is older and as large. The members of its own ring that share
+    /// no secret with the node count as such a ring.
     pub has_larger_ring: bool,
-    /// Whether one of the node's secrets belongs to one of those rings.
+    /// Whether one of the node's secrets belongs to one of those rings, or most members have none of them.
     pub has_secret_conflict: bool,
     /// Purges that are recorded and not complete.
     pub pending_purge_count: u64,

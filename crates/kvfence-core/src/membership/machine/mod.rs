@@ -42,7 +42,9 @@ enum Purpose {
 /// The recent results of the store.
 #[derive(Clone, Copy, Debug, Default)]
 struct StoreHealth {
-    last_result_at: Timestamp,
+    last_result_at: Option<Timestamp>,
+    /// The first result after the last interruption.
+    resumed_at: Option<Timestamp>,
     /// Set from an error until the next result: the time of the next attempt.
     retry_at: Option<Timestamp>,
 }
@@ -220,10 +222,11 @@ impl Machine {
     fn record_result_time(&mut self, sent_at: Timestamp, now: Timestamp) {
         let timing = self.process.config.timing;
         let was_interrupted = self.store.retry_at.is_some()
-            || now > self.store.last_result_at + timing.heartbeat_interval() * 5 / 2
+            || self.store.last_result_at.is_some_and(|time| now > time + timing.heartbeat_interval() * 5 / 2)
             || now > sent_at + timing.request_timeout();
-        self.store = StoreHealth { last_result_at: now, retry_at: None };
+        (self.store.last_result_at, self.store.retry_at) = (Some(now), None);
         if was_interrupted {
+            self.store.resumed_at = Some(now);
             self.actions.clear();
             self.process.directory.restart_timers(now);
             self.process.own_address.restart_timer(now);

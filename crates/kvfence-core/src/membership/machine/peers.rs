@@ -12,10 +12,15 @@ impl Machine {
         let process = &mut self.process;
         match *request {
             PeerRequest::Promise { remover, epoch, duration } => {
-                // A remover whose heartbeats succeed declines, so a node that alone is cut off is removed.
+                // A remover with a healthy store declines, so a node that alone is cut off is removed. A slow store fails
+                // each node's heartbeats at other times.
+                let timing = process.config.timing;
+                let is_store_impaired = now > process.heartbeat_at + timing.heartbeat_interval() * 3 / 2
+                    || self.store.retry_at.is_some()
+                    || self.store.resumed_at.is_some_and(|time| now < time + timing.member_timeout);
                 let is_granted = process.incarnations.contains(remover)
                     && generation == Some(epoch.generation)
-                    && now > process.heartbeat_at + process.config.timing.heartbeat_interval() * 3 / 2
+                    && is_store_impaired
                     && process.ledger.grant_promise(epoch.incarnation, duration, now);
                 process.counters.promise_count += u64::from(is_granted);
                 if is_granted { PeerReply::Promised } else { PeerReply::Declined }

@@ -190,3 +190,17 @@ fn join_whose_result_arrives_after_its_lease_begins_no_epoch() {
     assert_eq!(cluster.get_statistics(joiner).epoch_count, 1);
     assert!(!cluster.list_serving_epochs().contains(&late_epoch));
 }
+
+#[test]
+fn store_that_fails_for_each_node_at_other_times_ends_no_epoch() {
+    let mut cluster = Cluster::default().start(4);
+    let epochs = cluster.list_serving_epochs();
+    for round in 0..40 {
+        // One node has no heartbeat for 7 s, and the others have errors between theirs.
+        for (index, node) in cluster.nodes.iter_mut().enumerate() {
+            node.reaches_store = round % 2 == 0 && index != round / 8 % 4;
+        }
+        cluster.run_for(SECOND * 9 / 10);
+    }
+    assert_eq!(cluster.list_serving_epochs(), epochs);
+}

@@ -125,7 +125,8 @@ fn keys_of_earlier_releases_stay_untouched() {
 
 #[test]
 fn restore_that_undoes_one_heartbeat_removes_no_node_during_its_lease() {
-    let mut cluster = Cluster::default().start(2);
+    let timing = Timing { outage_limit: Duration::ZERO, ..Timing::default() };
+    let mut cluster = Cluster { timing, ..Cluster::default() }.start(2);
     let epoch = cluster.nodes[0].lease.unwrap().epoch;
     cluster.nodes[0].reaches_store = false;
     cluster.run_for(SECOND * 4);

@@ -146,3 +146,16 @@ fn nodes_without_a_common_secret_do_not_share_a_ring_that_was_empty() {
     cluster.wait_until_active(SECOND * 8);
     assert_eq!(list_ring_sizes(&cluster), [1, 1]);
 }
+
+#[test]
+fn member_that_reloads_a_secret_which_no_other_has_is_not_ready() {
+    for node_count in [2, 4] {
+        let mut cluster = start_cluster(OLD, node_count);
+        for (fingerprint, first_ready) in [(NEW, 1), (OLD, 0)] {
+            cluster.access_machine(0).set_fingerprints(vec![fingerprint]);
+            cluster.run_for(SECOND * 2);
+            assert_eq!(list_ready_nodes(&cluster), Vec::from_iter(first_ready..node_count));
+            assert_eq!(cluster.get_statistics(0).has_secret_conflict, fingerprint == NEW);
+        }
+    }
+}

@@ -1,5 +1,6 @@
 //! A member's heartbeats: when they are due, what they write, and what their results mean.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use crate::membership::purge_log::PurgeLog;
 use crate::membership::records::{
     Heartbeat, Progress, Registration, bump_member_version, bump_version, put_value,
 };
+use crate::membership::ring_cache::Record;
 use crate::membership::snapshot::Snapshot;
 use crate::membership::store::{Selector, Transaction, TransactionResult, Write};
 use crate::membership::witness::GapFreeRun;
@@ -246,11 +248,25 @@ impl Member {
                 .filter(|member| member.epoch.revision < self.epoch.revision)
                 .count(),
             has_transition: ring.members.iter().any(|member| member.state != MemberState::Active),
+            is_outnumbered: self.is_outnumbered(),
             // A change of the fingerprints raises the first value, but no member revision.
             state_revision: self.record.registration.entry.modify_revision.min(ring.version.member_revision),
         };
         self.schedule.interval = process.config.timing.heartbeat_spacing(ring.members.len().max(8) * 8);
         self.view.publish_ring(process);
+    }
+
+    /// A reload can leave a member in its ring with a secret that no peer or client has.
+    fn is_outnumbered(&self) -> bool {
+        let own = &self.record.registration;
+        let shares_secret = |record: &Record<'_>| {
+            record.registration.fingerprints.iter().any(|each| own.value.fingerprints.contains(each))
+        };
+        let (sharing, others): (Vec<_>, Vec<_>) = self.view.cache.iterate_members().partition(shares_secret);
+        let rank = |records: &[Record<'_>]| {
+            (records.len(), Reverse(records.iter().map(|record| record.entry.modify_revision).max()))
+        };
+        rank(&others) > rank(&sharing)
     }
 
     fn compute_progress(&self) -> Option<Progress> {

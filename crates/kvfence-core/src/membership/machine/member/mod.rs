@@ -81,6 +81,8 @@ struct Standing {
     age_rank: usize,
     /// Whether a member is not `Active`, and so may be waiting for the others' progress.
     has_transition: bool,
+    /// Whether the members that share no secret with this one are more than those that do, or as many and older.
+    is_outnumbered: bool,
     /// A member revision at which the member already had its state.
     state_revision: u64,
 }
@@ -290,6 +292,8 @@ impl Member {
             Goal::Serve => Phase::ServingOnPromises,
         };
         statistics.member_state = Some(self.get_state(process));
+        statistics.has_larger_ring |= self.standing.is_outnumbered;
+        statistics.has_secret_conflict |= self.standing.is_outnumbered;
         statistics.is_witness = self.is_witness(now);
         statistics.pending_purge_count =
             self.log.get_last_sequence().saturating_sub(self.log.get_completed_sequence());
