@@ -60,6 +60,10 @@ They shared four cores of a busy Intel Xeon virtual machine. No run had a wrong 
 A probe got 17 hits from that node before its pause. It got none under the old epoch afterwards, also for requests that it had
 begun during the pause. The node cannot rejoin until etcd returns, so its substitutes hold its share for the rest of the outage.
 
+A second run, on a later build, gave the same figures, apart from 93,520 blocks in the last row.
+
+A purge in a new ring on etcd announced 290 s and returned after 294 s. Under `kvfence up`, where no node can be hidden, one took 9.3 s.
+
 ## The load on etcd
 
 These are the bytes that one etcd member sent, from `etcd_network_client_grpc_sent_bytes_total`, in one run each. A join's figure

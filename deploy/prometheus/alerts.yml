@@ -65,7 +65,7 @@ groups:
         annotations:
           summary: "{{ $value }} silent members may still serve, and delay every purge."
 
-      # An ordinary purge is pending for about 8 s.
+      # An ordinary purge is pending for about 9 s.
       - alert: KvfencePurgeWaiting
         expr: max by (job) (kvfence_pending_purges > 0 and kvfence_purge_wait_seconds > 0)
         for: 1m

@@ -135,6 +135,18 @@ async fn a_purge_that_still_waits_at_its_timeout_reports_the_cause() {
 }
 
 #[tokio::test]
+async fn an_announced_wait_extends_the_timeout_on_request() {
+    let started_at = std::time::Instant::now();
+    let node = MockNode::start(move |_| {
+        std::thread::sleep(Duration::from_millis(20));
+        vec![if started_at.elapsed() < Duration::from_secs(3) { WAITING } else { COMPLETE }]
+    });
+    let mut call = PurgeCall::new("acme", None, Duration::from_secs(2));
+    call.extends_timeout = true;
+    assert_eq!(call.run(&create_config([&node.address]), |_| {}).await.unwrap(), 7);
+}
+
+#[tokio::test]
 async fn a_purge_fails_while_a_ring_of_an_earlier_release_runs() {
     let reply = Reply::Purge(PurgeReply::Complete { copy_count: 7, has_old_ring: true });
     let result = purge_through(&[&start_node(Some(reply), Duration::ZERO, true)]).await;
