@@ -11,6 +11,7 @@ Twelve fixes had each added a timer or a flag to that guess. Their code is in 78
 `kvfence_core::location` lists a copy's targets and a block's candidates from the keys and the ring alone. The client adds four rules.
 
 1. A store uses the first target whose breaker is closed. After `NotTarget` it waits for the node's ring if that is newer, and otherwise takes the next target.
+   If none is left, it asks those with an older ring again, five times within 0.8 s. Without that, 9 stores failed while 12 of 24 nodes began to drain.
 2. A read asks the run's first target, then that of the first missing block's own key, then all other candidates at once.
 3. `not_found` needs "absent" from every candidate. Otherwise a failed candidate is the reason.
 4. An answer with a newer member revision discards the run's answers once that ring has arrived.
@@ -60,6 +61,9 @@ the threshold of 40 ms and closed a breaker, on 2 of 6 seeds (1 of 12 on 78f19f5
 The writer asks the candidates once for each run, at its first grant, and holds the commits for at most `stall_timeout` or half of the remaining time.
 With blocks of 2 MiB a run is reserved in up to 8 pieces, and asking after each would take up to 44 requests instead of 9.
 A commit's age is at least the call's, so a copy that is reserved after the question has an origin that is at most its own call's duration older.
+
+A substitute offers its copies to their first target, whose receipt has the older age. But it lacks the keys before a slice, so the run split there and the copies got
+another first target: 73 of 84 blocks that were stored again during a pause outlived their maximum age. With a maximum age, a run therefore does not split on a substitute.
 
 A request for ages does not count towards the stall timeout, because it can wait behind the client's own payload. A silent candidate gets a ping instead,
 if the client is not writing to it. Its open breaker then spares later stores the wait.

@@ -235,7 +235,7 @@ impl State {
         let Context { now, timers, discovery, pool, health, .. } = &mut self.context;
         match timer {
             Timer::Discovery => discovery.handle_timeout(*now),
-            Timer::Ages(id) => self.update_store(id, Store::handle_timeout),
+            Timer::Ages(id) | Timer::Reserve(id) => self.update_store(id, Store::handle_timeout),
             Timer::Breaker(node) => match health
                 .update_breaker(node, timers, |breaker| breaker.handle_timeout(*now))
             {

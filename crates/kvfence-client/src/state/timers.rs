@@ -12,6 +12,8 @@ pub(super) enum Timer {
     Discovery,
     /// A store stops waiting for the ages of its blocks' other copies.
     Ages(CallId),
+    /// A store asks again the targets that had an older ring.
+    Reserve(CallId),
     /// The node's circuit breaker sends a ping, or gives up on one.
     Breaker(NodeId),
     /// The node is checked for a connection with the current credential, which carries its announcements.

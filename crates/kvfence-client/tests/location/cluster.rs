@@ -121,6 +121,11 @@ impl Node {
             {
                 Reply::Rejected(Rejection::NotTarget)
             }
+            // The run splits behind its first key, because no node has the keys before a slice.
+            Request::Reserve(reserve) if reserve.may_split && reserve.batch.context_count > 0 => {
+                let (last_purge, has_max_age) = (self.last_purge, self.has_max_age);
+                Reply::Reserved { grant, accepted_count: 1, outcomes: Vec::new(), last_purge, has_max_age }
+            }
             Request::Reserve(reserve) => {
                 let outcomes = reserve.batch.keys[reserve.batch.context_count as usize..].iter().map(|key| {
                     self.reserved_keys.push(*key);

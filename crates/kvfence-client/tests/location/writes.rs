@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kvfence_client::state::RingOffer;
 use kvfence_client::{KeyChain, Reason, Ring};
+use kvfence_core::location::Placement;
 use kvfence_core::message::Request;
 use kvfence_core::ring::MemberState::{Active, Standby};
 use kvfence_core::time::Timestamp;
@@ -64,13 +65,42 @@ fn store_on_an_old_ring_goes_to_the_first_target_of_the_new_one() {
 fn target_with_an_older_ring_is_passed_over_without_a_wait() {
     let (ring, keys) = (create_ring(2, &[Active; 2]), derive_keys(0, 8));
     let targets = list_run_targets(&ring, &keys);
-    for (old_count, expected) in [(1, (Reason::Ok, targets[1])), (2, (Reason::NoTarget, targets[0]))] {
-        let mut cluster = Cluster::start(&ring);
-        targets[..old_count]
-            .iter()
-            .for_each(|&index| cluster.nodes[index].ring = create_ring(1, &[Standby; 2]));
-        assert_eq!((get_last_result(&cluster.store(&keys)), cluster.now), (expected, Timestamp::ZERO));
-    }
+    let mut cluster = Cluster::start(&ring);
+    cluster.nodes[targets[0]].ring = create_ring(1, &[Standby; 2]);
+    assert_eq!(
+        (get_last_result(&cluster.store(&keys)), cluster.now),
+        ((Reason::Ok, targets[1]), Timestamp::ZERO)
+    );
+}
+
+#[test]
+fn store_waits_for_a_target_that_has_yet_to_read_the_ring() {
+    let mut cluster = Cluster::start(&create_ring(2, &[Active]));
+    cluster.nodes[0].ring = create_ring(1, &[Standby]);
+    assert_eq!(get_last_result(&cluster.store(&derive_keys(0, 8))), (Reason::NoTarget, 0));
+    cluster.after_answer = |nodes, _| nodes[0].ring = create_ring(2, &[Active]);
+    assert_eq!(get_last_result(&cluster.store(&derive_keys(0, 8))), (Reason::Ok, 0));
+}
+
+#[test]
+fn store_fails_at_once_if_no_member_takes_blocks() {
+    let mut cluster = Cluster::start(&create_ring(1, &[Standby]));
+    assert_eq!(
+        (cluster.store(&derive_keys(0, 1)).blocks[0].reason, cluster.now),
+        (Reason::NoTarget, Timestamp::ZERO)
+    );
+}
+
+#[test]
+fn slice_with_a_maximum_age_keeps_its_placement_on_a_substitute() {
+    let (ring, keys) = (create_ring(1, &[Active; 48]), derive_keys(0, 8));
+    let (mut cluster, targets) = (start_with_max_age(&ring), list_run_targets(&ring, &keys));
+    cluster.nodes[targets[0]].fault = UNREACHABLE;
+    assert_eq!(get_last_result(&cluster.store(&keys.slice(2..))), (Reason::Ok, targets[1]));
+    let placement = Placement::from_run_key(&keys.keys()[0]);
+    let has_other_placement =
+        |request: &Request| matches!(request, Request::Reserve(reserve) if reserve.placement != placement);
+    assert!(!cluster.nodes[targets[1]].requests.iter().any(has_other_placement));
 }
 
 /// Pauses the first four of seven nodes, and stores a run whose first target is paused and whose second is not.

@@ -111,6 +111,7 @@ impl Store {
     pub(super) fn finish(self, reason: Reason, context: &mut Context) -> Outcome {
         let id = self.blocks.call();
         context.timers.set_time(Timer::Ages(id), None);
+        context.timers.set_time(Timer::Reserve(id), None);
         context.upload_waiters.retain(|_, runs| {
             runs.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
             !runs.is_empty()
@@ -154,7 +155,7 @@ impl Store {
         let blocks = &mut self.blocks;
         let refusal = find_purge_refusal(blocks.request(), last_purge, &evidence.expected_epoch, context);
         if outcomes.len() < reserve.indexes.len() {
-            self.reserver.split_run(reserve, accepted_count, blocks);
+            self.reserver.split_run(reserve, accepted_count, has_max_age, blocks);
         }
         for (&index, outcome) in reserve.indexes.iter().zip(outcomes) {
             refusal.into_iter().for_each(|reason| blocks.settle(index, reason));
@@ -198,8 +199,9 @@ impl Store {
         self.ages.record_ages(first_index, ages, delay, responder, &mut self.blocks);
     }
 
-    /// Handles [`Timer::Ages`].
+    /// Handles [`Timer::Ages`] and [`Timer::Reserve`].
     pub(super) fn handle_timeout(&mut self, context: &mut Context) {
+        self.reserver.handle_timeout(&mut self.blocks, context);
         self.ages.handle_timeout(&mut self.blocks, context);
     }
 

@@ -4,12 +4,14 @@
 //! splits, and that key is the anchor of the rest. A new block has no other child, so the pieces behind one are
 //! reserved on all of the node's connections without waiting for each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kvfence_core::keys::BlockKey;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::location::Placement;
 use kvfence_core::message::{Request, ReserveRequest};
+use kvfence_core::time::Timestamp;
 
 use super::steps::{WriteBlocks, WriteStep};
 use crate::outcome::Reason;
@@ -17,6 +19,7 @@ use crate::state::action::{ConnectionId, NodeId};
 use crate::state::context::{Context, Failure, Recovery};
 use crate::state::pool::{Pending, Reserve};
 use crate::state::ring::ViewId;
+use crate::state::timers::Timer;
 
 /// The bounds of a connection's upload window. Reserved memory is idle and keeps other writers from its key.
 const MIN_WINDOW_BYTES: usize = 4 << 20;
@@ -27,6 +30,9 @@ const STREAM_BYTES_PER_SECOND: f64 = 4e9;
 const SPREAD_PIECE_BYTES: usize = 1 << 20;
 /// A block takes at least this much of the window, which bounds the number of small blocks in it.
 const MIN_BLOCK_CHARGE: usize = 16 << 10;
+/// If no target takes a run because their rings are older, they are asked again after this time, which then doubles.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_DELAYED_RETRY_COUNT: u32 = 5;
 
 /// Returns a connection of the node whose upload window has room, and the bytes to reserve on it.
 pub(in crate::state) fn find_upload_room(
@@ -51,9 +57,22 @@ struct Destination {
     view_id: ViewId,
     rejections: BTreeMap<NodeId, Reason>,
     has_newer_ring: bool,
+    is_substitute: bool,
+    /// Whether a substitute must take the rest of the run. It offers its copies to the first target of their placement,
+    /// and so learns the age of that node's copies. Those with another anchor would go elsewhere.
+    keeps_anchor: bool,
+    delayed_retry_count: u32,
+    retries_at: Timestamp,
 }
 
 impl Destination {
+    /// Whether a target has rejected the run under an older ring, and may be asked again.
+    fn has_lagging_target(&self, run_keys: &[BlockKey], context: &Context) -> bool {
+        let targets = context.view.list_targets(Placement::new(&run_keys[0], &run_keys[self.anchor_offset]));
+        self.delayed_retry_count < MAX_DELAYED_RETRY_COUNT
+            && targets.iter().any(|node| self.rejections.get(node) == Some(&Reason::NoTarget))
+    }
+
     /// Returns the first target whose breaker is closed, or else the first that answers, and whether that is a
     /// substitute. Otherwise returns the first target and why it cannot be used.
     fn choose_target(
@@ -81,11 +100,13 @@ pub(super) struct Reserver {
     destinations: BTreeMap<usize, Destination>,
     /// An overload has failed the unreserved blocks from this index on.
     first_shed_index: usize,
+    /// When each run asks its targets again.
+    retries: BTreeSet<(Timestamp, usize)>,
 }
 
 impl Reserver {
     pub(super) fn new(block_count: usize) -> Self {
-        Self { destinations: BTreeMap::new(), first_shed_index: block_count }
+        Self { destinations: BTreeMap::new(), first_shed_index: block_count, retries: BTreeSet::new() }
     }
 
     /// Whether the reserve of block `index` at `node` cannot split the run: the node has several connections, and has
@@ -119,16 +140,25 @@ impl Reserver {
             *destination =
                 Destination { anchor_offset, view_id: context.view.id(), ..Destination::default() };
         }
-        if destination.has_newer_ring && context.wait_for_ring(run) {
+        if context.now < destination.retries_at || destination.has_newer_ring && context.wait_for_ring(run) {
             return;
         }
         let run_keys = blocks.get_run_keys(first);
         destination.anchor_offset = destination.anchor_offset.min(run_keys.len() - 1);
         let (node, failure) = match destination.choose_target(run_keys, context) {
             Ok((node, is_substitute)) => {
+                destination.is_substitute = is_substitute;
                 let is_shed = context.pool.is_shedding(node, context.now)
                     || is_substitute && !context.health.may_substitute(node, context.now);
                 (node, context.find_failure(node).or(is_shed.then_some(Reason::Overloaded)))
+            }
+            Err(_) if destination.has_lagging_target(run_keys, context) => {
+                destination.retries_at =
+                    context.now + MIN_RETRY_DELAY * (1 << destination.delayed_retry_count);
+                destination.delayed_retry_count += 1;
+                destination.rejections.clear();
+                self.retries.insert((destination.retries_at, run_index));
+                return self.handle_timeout(blocks, context);
             }
             Err((node, reason)) => (node, Some(reason)),
         };
@@ -141,6 +171,14 @@ impl Reserver {
             context.upload_waiters.entry(node).or_default().insert(run);
             context.pool.mark_writable(node);
         }
+    }
+
+    /// Handles [`Timer::Reserve`].
+    pub(super) fn handle_timeout(&mut self, blocks: &mut WriteBlocks, context: &mut Context) {
+        for (_, run_index) in self.retries.extract_if(..=(context.now, usize::MAX), |_| true) {
+            blocks.mark_run_changed(run_index);
+        }
+        context.timers.set_time(Timer::Reserve(blocks.call()), self.retries.first().map(|retry| retry.0));
     }
 
     fn fail_block(&mut self, index: usize, reason: Reason, blocks: &mut WriteBlocks) {
@@ -159,7 +197,9 @@ impl Reserver {
 
     /// Handles the loss or the rejection of the reserve for block `index`.
     pub(super) fn handle_failure(&mut self, index: usize, failure: Failure, blocks: &mut WriteBlocks) {
-        if failure.recovery == Recovery::GiveUp || !blocks.count_retry(index) {
+        if failure.recovery == Recovery::GiveUp
+            || failure.recovery == Recovery::Repeat && !blocks.count_retry(index)
+        {
             return self.fail_block(index, failure.reason, blocks);
         }
         blocks.set_step(index, WriteStep::Unreserved);
@@ -195,8 +235,8 @@ impl Reserver {
         let indexes =
             Vec::from_iter((first..end).take_while(|&index| blocks.get_step(index) == WriteStep::Unreserved));
         // The keys from the anchor on let the node find where the run has split before.
-        let (run_keys, may_split) =
-            (blocks.get_run_keys(first), !Self::is_unsplit(first, Some(node), blocks, context));
+        let (run_keys, is_unsplit) =
+            (blocks.get_run_keys(first), Self::is_unsplit(first, Some(node), blocks, context));
         let first_offset = run_keys.len() - 1;
         let context_keys = &run_keys[destination.anchor_offset..first_offset];
         let context_keys = &context_keys[context_keys.len().saturating_sub(MAX_REQUEST_BLOCKS / 2)..];
@@ -209,13 +249,13 @@ impl Reserver {
             placement: Placement::new(&run_keys[0], &run_keys[destination.anchor_offset]),
             first_position: keys.get_position(0).map(|_| (blocks.get_position(first) - context_count) as u32),
             store_id: keys.to_parts().0.last().map_or(0, BlockKey::to_short_hash),
-            may_split,
+            may_split: !(is_unsplit || destination.is_substitute && destination.keeps_anchor),
         });
         for &index in &indexes {
             blocks.set_node(index, node, &context.view);
             blocks.set_step(index, WriteStep::Reserving);
         }
-        if !may_split {
+        if is_unsplit {
             blocks.mark_run_changed(run_index);
         }
         let pending = Pending::Reserve(Reserve { call: blocks.call(), indexes, context_count, charge });
@@ -223,11 +263,21 @@ impl Reserver {
     }
 
     /// Handles a reply to `reserve` that has accepted only its first `accepted_count` keys.
-    pub(super) fn split_run(&mut self, reserve: &Reserve, accepted_count: usize, blocks: &mut WriteBlocks) {
+    pub(super) fn split_run(
+        &mut self,
+        reserve: &Reserve,
+        accepted_count: usize,
+        has_max_age: bool,
+        blocks: &mut WriteBlocks,
+    ) {
         let first = reserve.indexes[0];
         let destination = self.destinations.entry(blocks.find_run(first)).or_default();
-        destination.anchor_offset =
-            blocks.get_run_keys(first).len() - 1 - reserve.context_count + accepted_count;
+        // A node that splits the run all the same must not be asked in vain forever.
+        destination.keeps_anchor = has_max_age && destination.is_substitute && !destination.keeps_anchor;
+        if !destination.keeps_anchor {
+            destination.anchor_offset =
+                blocks.get_run_keys(first).len() - 1 - reserve.context_count + accepted_count;
+        }
         destination.node = None;
         for &index in &reserve.indexes[accepted_count.saturating_sub(reserve.context_count)..] {
             blocks.set_step(index, WriteStep::Unreserved);
