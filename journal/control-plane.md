@@ -1,0 +1,85 @@
+# A control plane that guesses nothing
+
+**Problem.** With default flags all hits stopped 5 s into an outage of etcd. 36 of 69 known issues came from code that inferred whether etcd had been restored, which secret
+was right, or when a purge had ended. Each fix had added a timer: the machine had 30 fields besides its view, and 14 kinds of keys.
+
+**Decision.** Serve through an outage by default, and in doubt delay only the return of a purge. [The manual](../docs/membership.md#protocol) has the rules, and
+`kvfence-simulation/tests/membership_model` checks them. History ids, founders, the handover of generations, exit probes and purge delays are gone. [etcd-restore.md](etcd-restore.md)
+and [outage-default.md](outage-default.md) describe what they replaced.
+
+The machine is a `Joiner` or a `Member` beside a `Process`. One invariant carries most of it: **a member learns only from acknowledged heartbeats, and each is conditional on the one
+before.** A restore that undoes any of its knowledge then ends its epoch, so its ring cache, purge log and timers need no validation. Other writes read nothing, and are conditional on the same key.
+
+## Where the build left the design
+
+| Design | Problem | Built |
+|---|---|---|
+| A joiner uses no promises for 6 s | An outage 3 s after the first start emptied the cache. Waiting in `Standby` would have delayed every join by 6 s. | The wait also ends once every member has a later heartbeat. That is the condition for `Transit` anyway. |
+| A replaced remover list counts for 6 s | The first partial lists of a ring of four tolerated no lost node: 1 of 4 served, instead of 3 | The same barrier |
+| A witness's heartbeat between two of one's own | A delayed transaction could carry the flag into a restored store | Two successive heartbeats of the witness |
+| The ring's largest outage limit | The model found a hidden node whose limit no remaining record had | It is stored, and never decreases |
+| No departures | One paused node beside two planned restarts was lost, and a purge waited 5 minutes | A stopped process counts as a vote, for a deleter without a gap. It is a flag in its tombstone. |
+| A remover promises if it has missed heartbeats | With 0 to 2 s of delay on each call, 4 of 12 clusters lost blocks; a complete outage lost none | It also promises within T of its own store error |
+| An only member has no removers, so no promises | It would lose its blocks in an outage that the last release survived | On etcd it renews alone. Nobody can vote, so it is lost and not removed. |
+| Earlier state must follow what its client or node has learned | State from before both was refused beside a surviving member | A joiner asks an older member for the ages of the completions |
+| State changes are conditional on the ring's version | Of 1,000 joiners, one would succeed in each round | No condition: a later member starts with a ring that has the step, so a barrier that has held keeps holding |
+
+The model has the barriers, the stored limit and the departures, each with a counterexample for its weakening. The witness's second heartbeat, the wider promises and the only member are runs that it already allows.
+The inherited ages have only an argument: no purge returns while a member that lacks it has a lease, and the positions' hash chain shows that the joiner has all of that member's purges.
+
+A member that reloads a secret which most others lack stays in the ring, so that a corrected file keeps its blocks. It is not ready, and reports its handover as done; otherwise no correct node could have joined.
+
+## The store's load
+
+My first guess was that `min_mod_revision` makes a read of the ring cheap. It saves bytes, not time. CPU time of etcd 3.4.23 for a heartbeat with 18 reads, beside 1,000 members (two runs of 1,000):
+
+| Extra read | ms |
+|---|---|
+| None | 0.52, 0.66 |
+| The ring's modified keys, of which there are none | 2.04, 2.13 |
+| The whole ring | 2.39, 2.79 |
+
+So each ring change would have cost etcd 1.5 s or more. The version key, which every heartbeat reads, now carries its writer's puts and the two changes before them, and its put count shows whether a reader
+has missed others. Only then does a node scan, at a pace that limits the ring to 2^18 visited keys a second. A log in segments would also make those scans cheap, but its rotation conflicts with writers; it was not built.
+
+Joiners read one key, into which the oldest member writes the lowest progress. Machines on the in-memory store, with 5 ms for each transaction and no blocks, in simulated time:
+
+| Nodes | All `Active` after a simultaneous start, with 6 s of quarantine | Conflicts | One join | Its transactions, with the idle ones | Its scans | A third crashes: all rings agree |
+|---|---|---|---|---|---|---|
+| 3 | 6.2 s | 4 | 0.6 s | 31 | 8 | 6.8 s |
+| 48 | 6.9 s | 94 | 1.6 s | 305 | 12 | 7.2 s |
+| 480 | 10.5 s | 958 | 3.1 s | 2,436 | 15 | 8.1 s |
+| 1,000 | 17.5 s | 1,998 | 4.9 s | 6,950 | 13 | 10.1 s, with 2 lost |
+
+Each change by itself, with 1,000 nodes: letting two heartbeats follow a change at once, at twice the rate, took a join from 13.7 to 5.4 s. The version key's changes took its transactions from 9,809 to 6,950.
+Pacing the scans took the start from 9.0 to 17.5 s, which is the price for not overloading etcd.
+
+Before those last two changes, membership threads without blocks ran on one real etcd member, all on three cores of a busy machine, once each. 240 were `Active` after 10 s and 480 after 19 s, without a second epoch.
+1,000 saturated the cores and did not converge in 3 minutes, which says little about etcd.
+
+## What no rule can fix
+
+Each case has two runs in which every deciding process has the same inputs, and in one of which the manual requires the action that is wrong in the other.
+
+| Case | Run A | Run B | What holds instead |
+|---|---|---|---|
+| Only new nodes see a wipe or restore | Old nodes and their clients are cut off from a store that is then wiped, and new nodes start | Separately: an outage, through which the old nodes must serve, and a first start, after which the new ones must | The old nodes stop at their limit, and a purge waits for that |
+| A node joined after the restored snapshot | It is cut off, and the store is restored | For it, an election or outage. For the store, it never joined. | The same |
+| Two stores at once | Each half of the nodes has its own copy | Each half is a cluster whose other nodes have crashed or never ran, and must serve | Nothing; it is an assumption |
+| A majority is lost | It is cut off from the store and serves | It has crashed | The others cannot remove it before its limit, so they make it lost |
+| A frozen virtual machine | It is frozen, removed and resumed, and the client reaches only it | No freeze, and the store and the other nodes are unreachable for 3 s | A running client polls two members every 3 to 6 s, and a purge returns 8.5 s after the removal |
+| State from before a start without a survivor | Save etcd, purge, stop all nodes, restore, start | The same without the purge | The state is refused in both |
+| A hidden node has a longer limit than the new ring has seen | It joins after the snapshot, or before the wipe | It never ran, and the purge must return after the known limit | An assumption |
+| One node of two cannot connect to the other | Node 2 has an outbound rule, so node 1 is healthy | Node 1 has an inbound rule, and must leave | Node 1 leaves. Clients keep their connections, so they add no input. |
+| An only member has a wrong `--advertise` | The address leads nowhere | It is behind NAT without hairpinning and no client has started, and it must become ready | It leaves once a peer has reported it |
+| A client reaches the first node, and its new peers do not | It has an inbound rule for them | They have an outbound rule, and the serving node must stay ready | It stays ready until it is reported |
+
+A revert that closes no connection is two stores in succession. It no longer revives an epoch. One case remains: a node is silent for seconds, sends one heartbeat, and a revert undoes only that one between
+two reads of its removers. They then remove it up to 5.5 s early; a purge still outlasts its lease. Only a removal after 2 T would close that, for every crash, so the manual assumes that a restore closes the connections.
+
+The barrier assumes that restores are 6 s apart. Otherwise a second snapshot could bring back a witness that the barrier's history never had. Without the barrier that assumption goes, and every join takes 6 s longer.
+
+## Checks
+
+40,000 random schedules without exemptions for wipes or restores found no violation; the first 20,000 ran before the last five changes. Disabling 18 rules one at a time showed that no unit test noticed six
+of them. Each now has one.
