@@ -24,6 +24,7 @@ pub(super) const MEMBER_VERSION: &str = "ring/member-version";
 pub(super) const MEMBERS: &str = "ring/members/";
 /// Followed by an incarnation, as are [`REMOVED`], [`HEARTBEATS`] and [`REPORTS`].
 pub(super) const LOST: &str = "ring/lost/";
+/// Holds whether the process has stopped, and so counts as a vote wherever it is a remover.
 pub(super) const REMOVED: &str = "ring/removed/";
 /// Rewritten when the keys under [`REMOVED`] are deleted.
 pub(super) const COMPACTION: &str = "ring/compaction";

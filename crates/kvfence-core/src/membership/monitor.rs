@@ -230,17 +230,24 @@ impl SilentRecord<'_> {
             return Some(self.build_deletion(Some(heartbeat)));
         }
         let write_revision = get_write_revision(heartbeat);
-        if let Some(voter) = voter
+        // Across a gap, a restore may have brought back a list that the node no longer asks for promises.
+        let is_list_in_use = !is_store_restorable
+            || voter.as_ref().is_some_and(|voter| voter.run.contains_revision(write_revision));
+        let has_voted = |remover: &&u64| votes.contains(remover) || self.cache.has_final_vote(**remover);
+        let missing_count =
+            get_vote_quorum(removers.len()).saturating_sub(removers.iter().filter(has_voted).count());
+        if is_list_in_use && missing_count == 0 {
+            return Some(self.build_deletion(Some(heartbeat)));
+        }
+        if let Some(voter) = voter.filter(|_| is_list_in_use)
             && removers.contains(&voter.incarnation)
             && !votes.contains(&voter.incarnation)
-            // Across a gap, a restore may have brought back a list that the node no longer asks for promises.
-            && (voter.run.contains_revision(write_revision) || !is_store_restorable)
             && voter.ledger.cast_vote(registration.incarnation, registration.outage_limit, now)
         {
-            let votes = [votes.as_slice(), &[voter.incarnation]].concat();
-            if votes.len() >= get_vote_quorum(removers.len()) {
+            if missing_count == 1 {
                 return Some(self.build_deletion(Some(heartbeat)));
             }
+            let votes = [votes.as_slice(), &[voter.incarnation]].concat();
             let voted = Heartbeat { votes, write_revision: Some(write_revision), ..heartbeat.value.clone() };
             let (conditions, writes) =
                 (vec![heartbeat.require_unchanged()], vec![put_value(heartbeat.entry.key.clone(), &voted)]);
@@ -254,7 +261,7 @@ impl SilentRecord<'_> {
     }
 
     fn build_deletion(&self, heartbeat: Option<&Stored<Heartbeat>>) -> Removal {
-        let mut transaction = self.record.build_deletion(&self.cache.keys, self.nonce);
+        let mut transaction = self.record.build_deletion(&self.cache.keys, false, self.nonce);
         transaction.conditions.push(
             heartbeat.map_or_else(
                 || require_absence(self.format_key(keys::HEARTBEATS)),
@@ -276,7 +283,7 @@ impl SilentRecord<'_> {
 
     /// Completes an operator's deletion of the registration, which no cache would otherwise learn of.
     fn build_repair(&self) -> Removal {
-        let mut writes = delete_incarnation(&self.cache.keys, self.record.registration.incarnation);
+        let mut writes = delete_incarnation(&self.cache.keys, self.record.registration.incarnation, false);
         writes.extend(bump_member_version(&self.cache.keys, self.nonce));
         let conditions =
             [self.record.entry.key.clone(), self.format_key(keys::LOST)].map(require_absence).into();

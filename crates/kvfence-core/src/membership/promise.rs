@@ -35,13 +35,15 @@ pub(super) struct PromiseLedger {
     promise_ends: BTreeMap<u64, Timestamp>,
     /// The time from which each vote may be forgotten, once its record is gone.
     votes: BTreeMap<u64, Timestamp>,
+    is_closed: bool,
 }
 
 impl PromiseLedger {
     /// Returns whether the process promises to cast no vote against `incarnation` for `duration`.
     pub fn grant_promise(&mut self, incarnation: u64, duration: Duration, now: Timestamp) -> bool {
         self.promise_ends.retain(|_, end| now < *end);
-        let is_granted = !self.votes.contains_key(&incarnation)
+        let is_granted = !self.is_closed
+            && !self.votes.contains_key(&incarnation)
             && duration <= MAX_MEMBER_TIMEOUT
             && self.promise_ends.len() < MAX_MEMBER_COUNT;
         if is_granted {
@@ -58,6 +60,12 @@ impl PromiseLedger {
             self.votes.insert(incarnation, now + outage_limit);
         }
         is_allowed
+    }
+
+    /// Votes against every node, unless a promise runs. Returns whether it has.
+    pub fn close(&mut self, now: Timestamp) -> bool {
+        self.is_closed |= self.promise_ends.values().all(|end| *end <= now);
+        self.is_closed
     }
 
     /// Forgets the votes against nodes that have no record and can have no lease.

@@ -32,9 +32,10 @@ impl Record<'_> {
         Condition { key: self.entry.key.clone(), expected: Some(self.entry.value.clone()) }
     }
 
-    /// Returns the transaction that deletes all keys of the record, if it is unchanged.
-    pub fn build_deletion(&self, keys: &RingKeys, nonce: u64) -> Transaction {
-        let mut writes = delete_incarnation(keys, self.registration.incarnation);
+    /// Returns the transaction that deletes all keys of the record, if it is unchanged. See [`keys::REMOVED`]
+    /// for `is_vote`.
+    pub fn build_deletion(&self, keys: &RingKeys, is_vote: bool, nonce: u64) -> Transaction {
+        let mut writes = delete_incarnation(keys, self.registration.incarnation, is_vote);
         writes.push(delete_key(self.entry.key.clone()));
         match self.is_lost {
             true => writes.push(bump_version(keys, nonce)),
@@ -45,10 +46,10 @@ impl Record<'_> {
 }
 
 /// Returns the writes that delete the keys of `incarnation` outside the ring, and tell the caches of its removal.
-pub(super) fn delete_incarnation(keys: &RingKeys, incarnation: u64) -> Vec<Write> {
+pub(super) fn delete_incarnation(keys: &RingKeys, incarnation: u64, is_vote: bool) -> Vec<Write> {
     let format_key = |kind| keys.format_numbered_key(kind, incarnation);
     let deletes = [keys::HEARTBEATS, keys::REPORTS].map(|kind| delete_key(format_key(kind)));
-    deletes.into_iter().chain([put_value(format_key(keys::REMOVED), &())]).collect()
+    deletes.into_iter().chain([put_value(format_key(keys::REMOVED), &is_vote)]).collect()
 }
 
 /// The keys under [`keys::RING`] at one revision.
@@ -65,7 +66,8 @@ pub(super) struct RingCache {
     members: BTreeMap<u64, (Arc<str>, Stored<Registration>)>,
     lost: BTreeMap<u64, Stored<LostRegistration>>,
     member_revision: u64,
-    removed_count: usize,
+    /// The keys under [`keys::REMOVED`].
+    removed: BTreeMap<u64, bool>,
     ring: Arc<Ring>,
     /// Whether the last result had `version`.
     is_current: bool,
@@ -73,7 +75,7 @@ pub(super) struct RingCache {
 
 impl RingCache {
     pub fn new(keys: RingKeys) -> Self {
-        let (members, lost, ring) = Default::default();
+        let (members, lost, removed, ring) = Default::default();
         Self {
             keys,
             version: None,
@@ -81,7 +83,7 @@ impl RingCache {
             members,
             lost,
             member_revision: 0,
-            removed_count: 0,
+            removed,
             ring,
             is_current: false,
         }
@@ -163,11 +165,14 @@ impl RingCache {
             self.members.remove(&lost.value.registration.incarnation);
             self.lost.insert(lost.value.registration.incarnation, lost.clone());
         }
-        for incarnation in &puts.removed {
+        for (incarnation, _) in &puts.removed {
             self.members.remove(incarnation);
             self.lost.remove(incarnation);
         }
-        self.removed_count = puts.removed.len() + if puts.has_compaction { 0 } else { self.removed_count };
+        if puts.has_compaction {
+            self.removed.clear();
+        }
+        self.removed.extend(puts.removed.iter().copied());
     }
 
     pub fn get_version(&self) -> Option<&Entry> {
@@ -223,6 +228,11 @@ impl RingCache {
         member.or_else(|| self.lost.get(&incarnation).map(view_lost))
     }
 
+    /// Whether the process of `incarnation` has stopped, and has voted against every node.
+    pub fn has_final_vote(&self, incarnation: u64) -> bool {
+        self.removed.get(&incarnation) == Some(&true)
+    }
+
     pub fn find_member(&self, name: &str) -> Option<&Member> {
         let index = self.ring.members.binary_search_by(|member| (*member.name).cmp(name)).ok()?;
         Some(&self.ring.members[index])
@@ -246,7 +256,7 @@ impl RingCache {
 
     /// Returns the transaction that deletes the keys under [`keys::REMOVED`], if there are enough of them.
     pub fn plan_compaction(&self, nonce: u64) -> Option<Transaction> {
-        (self.removed_count > MIN_COMPACTED_COUNT.max(self.members.len())).then(|| Transaction {
+        (self.removed.len() > MIN_COMPACTED_COUNT.max(self.members.len())).then(|| Transaction {
             writes: vec![
                 Write::Delete(Selector::Prefix(self.keys.format_key(keys::REMOVED))),
                 put_value(self.keys.format_key(keys::COMPACTION), &()),

@@ -21,7 +21,7 @@ pub(super) struct Snapshot {
     pub member_revision: Option<u64>,
     pub members: BTreeMap<Arc<str>, Stored<Registration>>,
     pub lost: Vec<Stored<LostRegistration>>,
-    pub removed: Vec<u64>,
+    pub removed: Vec<(u64, bool)>,
     pub has_compaction: bool,
     pub heartbeats: BTreeMap<u64, Stored<Heartbeat>>,
     pub address_report: Option<AddressReport>,
@@ -71,7 +71,9 @@ impl Snapshot {
                 self.heartbeats.insert(parse_number(keys::HEARTBEATS)?, Stored::decode(entry)?);
             }
             _ if suffix.starts_with(keys::LOST) => self.lost.push(Stored::decode(entry)?),
-            _ if suffix.starts_with(keys::REMOVED) => self.removed.push(parse_number(keys::REMOVED)?),
+            _ if suffix.starts_with(keys::REMOVED) => {
+                self.removed.push((parse_number(keys::REMOVED)?, decode_value(entry)?))
+            }
             _ if suffix.starts_with(keys::REPORTS) => self.address_report = Some(decode_value(entry)?),
             _ if suffix.starts_with(keys::PURGES) => self.purges.push(Stored::decode(entry)?),
             _ if suffix.starts_with(keys::COMPLETIONS) => {

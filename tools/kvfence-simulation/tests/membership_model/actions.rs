@@ -12,6 +12,9 @@ pub enum Action {
     ChangeRemovers {
         is_reply_lost: bool,
     },
+    /// Node 1 stops, and node 2 later counts that as its vote against node 0.
+    Depart,
+    RemoveByDeparture,
     RenewByPromises(usize),
     /// The remover in the node's record votes.
     Vote(usize),
@@ -42,6 +45,23 @@ impl Protocol {
             Action::Join(index) => self.join_ring(state, index)?,
             Action::Heartbeat(index) => _ = self.send_heartbeat(state, index),
             Action::ChangeRemovers { is_reply_lost } => self.change_removers(state, is_reply_lost)?,
+            Action::Depart => {
+                let remover = &mut state.nodes[0].removers[0];
+                require(remover.promise_ticks == 0 || self.has_defect(Defect::DepartDuringPromise))?;
+                (remover.has_voted, state.store.has_departure) = (true, true);
+                state.nodes[1].stage = Stage::Ended;
+            }
+            Action::RemoveByDeparture => {
+                if !self.has_defect(Defect::CountDepartureAfterGap) {
+                    self.send_heartbeat(state, 2)?;
+                    require(!state.nodes[2].has_gap_as_remover)?;
+                }
+                let record = state.store.records[0].take()?;
+                require(
+                    state.store.has_departure && record.list_index == 0 && record.silent_ticks >= TIMEOUT,
+                )?;
+                state.nodes[0].is_removed = true;
+            }
             Action::RenewByPromises(index) => {
                 self.renew_lease(state, index, state.nodes[index].remover_lists)?
             }
@@ -106,6 +126,7 @@ impl Protocol {
                 && state.store.get_member_mask() & 1 != 0,
             has_purged_block: has_source && !has_purge,
             has_applied_purge: has_purge,
+            has_gap_as_remover: self.feature == Feature::RemoverChange,
             remover_lists: if self.has_defect(Defect::PromisesDirectlyAfterJoin) { 1 } else { EMPTY_LIST },
             retirement_ticks: TIMEOUT,
             ..Node::default()

@@ -35,6 +35,8 @@ enum Defect {
     DropUnacknowledgedList,
     VoteAfterGap,
     VoteDuringPromise,
+    DepartDuringPromise,
+    CountDepartureAfterGap,
     PromiseAfterVote,
     KeepTimersAfterRestore,
     RemoveWithoutVotes,
@@ -169,6 +171,7 @@ impl Model for Protocol {
             self.feature == Feature::RemoverChange,
             &[false, true].map(|is_reply_lost| ChangeRemovers { is_reply_lost }),
         );
+        add_actions(self.feature == Feature::RemoverChange, &[Depart, RemoveByDeparture]);
         for index in 0..self.node_count {
             add_actions(true, &[Join(index), Heartbeat(index), Remove(index)]);
             add_actions(self.witness_mask & 1 << index != 0, &[StartPurgeWait(index)]);
@@ -258,7 +261,7 @@ fn fencing_and_purges_hold_while_a_joiner_serves_without_the_store() {
 }
 
 #[test]
-fn fencing_holds_through_a_change_of_removers() {
+fn fencing_holds_through_a_change_or_a_departure_of_removers() {
     assert_properties(REMOVER_CHANGE);
 }
 
@@ -297,6 +300,8 @@ fn each_defect_has_a_counterexample() {
         (Defect::DropReplacedListAtOnce, REMOVER_CHANGE, FENCING),
         (Defect::DropUnacknowledgedList, REMOVER_CHANGE, FENCING),
         (Defect::VoteAfterGap, REMOVER_CHANGE, FENCING),
+        (Defect::DepartDuringPromise, REMOVER_CHANGE, FENCING),
+        (Defect::CountDepartureAfterGap, REMOVER_CHANGE, FENCING),
         (Defect::VoteDuringPromise, NEW_SERVER, FENCING),
         (Defect::PromiseAfterVote, LOST_MEMBERS, FENCING),
         (Defect::KeepTimersAfterRestore, NO_PROMISES, FENCING),

@@ -67,6 +67,8 @@ pub struct Record {
 pub struct Store {
     pub records: [Option<Record>; NODE_COUNT],
     pub has_purge: bool,
+    /// Whether node 1 has stopped, and so counts as a vote against node 0's first list.
+    pub has_departure: bool,
     pub quarantine_ticks: u8,
     /// The largest outage limit that any member has had, and at least the default after a wipe.
     pub outage_limit: u8,

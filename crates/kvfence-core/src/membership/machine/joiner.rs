@@ -139,7 +139,10 @@ impl Joiner {
                 self.next_read_at = process.grants_end_at.min(now + timing.heartbeat_interval());
                 return Vec::new();
             }
-            return vec![record.build_deletion(view.get_keys(), process.random.generate_nonce()).into()];
+            let is_vote = process.goal != Goal::Serve && process.ledger.close(now);
+            return vec![
+                record.build_deletion(view.get_keys(), is_vote, process.random.generate_nonce()).into(),
+            ];
         }
         let chosen = process.directory.choose_link(&process.fingerprints).map(|link| link.value);
         if chosen != Some(view.get_generation()) {

@@ -145,6 +145,8 @@ fn remover_never_votes_during_a_promise_and_never_promises_after_a_vote() {
         assert!(!ledger.grant_promise(1, MAX_MEMBER_TIMEOUT, get_time(seconds)));
     }
     assert!(ledger.grant_promise(2, MAX_MEMBER_TIMEOUT, get_time(1000)));
+    assert_eq!([1005, 1006].map(|seconds| ledger.close(get_time(seconds))), [false, true]);
+    assert!(!ledger.grant_promise(2, MAX_MEMBER_TIMEOUT, get_time(1006)));
 }
 
 #[test]
@@ -203,4 +205,24 @@ fn store_that_fails_for_each_node_at_other_times_ends_no_epoch() {
         cluster.run_for(SECOND * 9 / 10);
     }
     assert_eq!(cluster.list_serving_epochs(), epochs);
+}
+
+#[test]
+fn removers_that_have_stopped_count_as_votes() {
+    for (cluster, node_count, stopped_count, lost_count) in [
+        (Cluster::create_new(), 2, 1, 0),
+        (Cluster::default(), 4, 2, 0),
+        // No running node can exclude that a restore has brought the list back.
+        (Cluster::default(), 2, 1, 1),
+    ] {
+        let mut cluster = cluster.start(node_count);
+        (0..stopped_count).for_each(|index| cluster.access_machine(index).start_leave());
+        cluster.run_for(SECOND * 3);
+        cluster.nodes[node_count - 1].is_running = false;
+        cluster.run_for(SECOND * 4);
+        cluster.nodes[..stopped_count].iter_mut().for_each(|node| node.is_running = false);
+        cluster.add_nodes(stopped_count);
+        cluster.wait_until_active(SECOND * 10);
+        assert_eq!(cluster.read_ring().lost_epochs.len(), lost_count);
+    }
 }

@@ -159,3 +159,12 @@ fn member_that_reloads_a_secret_which_no_other_has_is_not_ready() {
         }
     }
 }
+
+#[test]
+fn member_with_a_foreign_secret_delays_no_join() {
+    let mut cluster = start_cluster(OLD, 3);
+    cluster.access_machine(0).set_fingerprints(vec![NEW]);
+    cluster.nodes[0].hands_over = false;
+    cluster.add_nodes(1);
+    cluster.wait_until_active(SECOND * 3);
+}

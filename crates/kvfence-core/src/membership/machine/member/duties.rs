@@ -45,8 +45,9 @@ impl Member {
             .cache
             .iterate_lost()
             .filter(|record| self.find_expiry_time(*record).is_some_and(|time| time <= now));
-        let deletions = expired
-            .map(|record| record.build_deletion(self.view.get_keys(), process.random.generate_nonce()));
+        let deletions = expired.map(|record| {
+            record.build_deletion(self.view.get_keys(), false, process.random.generate_nonce())
+        });
         deletions.map(|transaction| Action { transaction, is_removal: true }).collect()
     }
 

@@ -87,9 +87,11 @@ impl Member {
     }
 
     fn get_own_progress(&self) -> Progress {
+        let ring_read = self.view.cache.get_ring().version.member_revision;
+        // No peer accepts the blocks of a member with a foreign secret. They count as lost, so that joins continue.
         Progress {
-            ring_read: self.view.cache.get_ring().version.member_revision,
-            handed_over: self.handed_over_revision,
+            ring_read,
+            handed_over: if self.standing.is_outnumbered { ring_read } else { self.handed_over_revision },
         }
     }
 
