@@ -18,11 +18,12 @@ described history ids, and the wipe and the departures of `model.rs`. That file 
 | An old node serves on promises | 284,051 |
 | A joiner serves on promises | 814,461 and 725,417 |
 | A change of removers, with a lost reply | 275,150 |
+| The same, and a stopping remover's tombstone counts as its vote | 790,331 |
 | Lost members, and removal by two votes | 2,620,273 |
 | State from before a purge | 831,867 |
 | Differing outage limits | 284,051 and 725,417 |
 
-None breaks fencing or a purge, and each of 26 weakenings has a counterexample. Four larger configurations, of 2.2 to 8.7 million
+None breaks fencing or a purge, and each of 29 weakenings has a counterexample. Four larger configurations, of 2.2 to 8.7 million
 states, passed once and are too slow for the tests. The model omits drift, secrets, a second snapshot, and the member states,
 which change neither leases nor purges.
 

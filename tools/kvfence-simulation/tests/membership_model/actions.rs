@@ -12,15 +12,16 @@ pub enum Action {
     ChangeRemovers {
         is_reply_lost: bool,
     },
-    /// Node 1 stops, and node 2 later counts that as its vote against node 0.
-    Depart,
-    RemoveByDeparture,
     RenewByPromises(usize),
     /// The remover in the node's record votes.
     Vote(usize),
     /// Node 0 has two removers: either one renews its lease, and its removal needs both votes.
     RenewBySecondRemover,
     VoteAsSecondRemover,
+    /// Node 1 stops, and its tombstone counts as its vote against node 0.
+    Depart,
+    /// Node 2 removes node 0 with that vote.
+    RemoveAfterDeparture,
     MarkLost(usize),
     Remove(usize),
     RecordPurge,
@@ -45,29 +46,14 @@ impl Protocol {
             Action::Join(index) => self.join_ring(state, index)?,
             Action::Heartbeat(index) => _ = self.send_heartbeat(state, index),
             Action::ChangeRemovers { is_reply_lost } => self.change_removers(state, is_reply_lost)?,
-            Action::Depart => {
-                let remover = &mut state.nodes[0].removers[0];
-                require(remover.promise_ticks == 0 || self.has_defect(Defect::DepartDuringPromise))?;
-                (remover.has_voted, state.store.has_departure) = (true, true);
-                state.nodes[1].stage = Stage::Ended;
-            }
-            Action::RemoveByDeparture => {
-                if !self.has_defect(Defect::CountDepartureAfterGap) {
-                    self.send_heartbeat(state, 2)?;
-                    require(!state.nodes[2].has_gap_as_remover)?;
-                }
-                let record = state.store.records[0].take()?;
-                require(
-                    state.store.has_departure && record.list_index == 0 && record.silent_ticks >= TIMEOUT,
-                )?;
-                state.nodes[0].is_removed = true;
-            }
             Action::RenewByPromises(index) => {
                 self.renew_lease(state, index, state.nodes[index].remover_lists)?
             }
             Action::Vote(index) => self.vote(state, index, state.store.records[index]?.list_index.into())?,
             Action::RenewBySecondRemover => self.renew_lease(state, 0, 0b10)?,
             Action::VoteAsSecondRemover => self.vote(state, 0, 1)?,
+            Action::Depart => self.depart(state)?,
+            Action::RemoveAfterDeparture => self.remove_after_departure(state)?,
             Action::MarkLost(index) => {
                 state.store.records[index]
                     .as_mut()
@@ -126,9 +112,10 @@ impl Protocol {
                 && state.store.get_member_mask() & 1 != 0,
             has_purged_block: has_source && !has_purge,
             has_applied_purge: has_purge,
-            has_gap_as_remover: self.feature == Feature::RemoverChange,
             remover_lists: if self.has_defect(Defect::PromisesDirectlyAfterJoin) { 1 } else { EMPTY_LIST },
             retirement_ticks: TIMEOUT,
+            has_gap_as_remover: self.feature == Feature::Departure
+                && !self.has_defect(Defect::JoinerHasNoGap),
             ..Node::default()
         };
         state.store.outage_limit = state.store.outage_limit.max(self.outage_limits[index]);
@@ -197,7 +184,10 @@ impl Protocol {
 
     fn change_removers(&self, state: &mut State, is_reply_lost: bool) -> Option<()> {
         let record = state.store.records[0].filter(|record| !record.is_lost && !record.is_outdated)?;
-        require(state.nodes[0].stage == Stage::Running && state.store.get_member_mask() & 0b100 != 0)?;
+        // With a departure, the new remover may be a further process, so that node 2 can join later.
+        let has_new_remover =
+            state.store.get_member_mask() & 0b100 != 0 || self.feature == Feature::Departure;
+        require(state.nodes[0].stage == Stage::Running && has_new_remover)?;
         require(!std::mem::replace(&mut state.has_changed_removers, true))?;
         let node = &mut state.nodes[0];
         node.remover_lists |= 0b10;
@@ -227,8 +217,7 @@ impl Protocol {
     }
 
     fn vote(&self, state: &mut State, index: usize, list_index: usize) -> Option<()> {
-        if self.feature == Feature::RemoverChange && index == 0 {
-            // Here the removers are nodes 1 and 2, with their own heartbeats and gaps.
+        if self.has_real_removers() && index == 0 {
             self.send_heartbeat(state, list_index + 1)?;
             require(
                 !state.nodes[list_index + 1].has_gap_as_remover || self.has_defect(Defect::VoteAfterGap),
@@ -239,6 +228,23 @@ impl Protocol {
         require(remover.promise_ticks == 0 || self.has_defect(Defect::VoteDuringPromise))?;
         remover.has_voted = true;
         record.votes |= 1 << list_index;
+        Some(())
+    }
+
+    fn depart(&self, state: &mut State) -> Option<()> {
+        let remover = &mut state.nodes[0].removers[0];
+        require(remover.promise_ticks == 0 || self.has_defect(Defect::DepartDuringPromise))?;
+        remover.has_voted = true;
+        (state.nodes[1].stage, state.store.has_departure) = (Stage::Ended, true);
+        Some(())
+    }
+
+    fn remove_after_departure(&self, state: &mut State) -> Option<()> {
+        self.send_heartbeat(state, 2)?;
+        require(!state.nodes[2].has_gap_as_remover || self.has_defect(Defect::CountDepartureAfterGap))?;
+        let record = state.store.records[0].take()?;
+        require(state.store.has_departure && record.list_index == 0 && record.silent_ticks >= TIMEOUT)?;
+        state.nodes[0].is_removed = true;
         Some(())
     }
 

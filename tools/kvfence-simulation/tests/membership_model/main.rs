@@ -35,9 +35,11 @@ enum Defect {
     DropUnacknowledgedList,
     VoteAfterGap,
     VoteDuringPromise,
+    PromiseAfterVote,
     DepartDuringPromise,
     CountDepartureAfterGap,
-    PromiseAfterVote,
+    /// The time before a node's join does not count as its gap.
+    JoinerHasNoGap,
     KeepTimersAfterRestore,
     RemoveWithoutVotes,
     RemoveAtRemoversLimit,
@@ -60,6 +62,8 @@ enum Defect {
 enum Feature {
     None,
     RemoverChange,
+    /// A change of removers, and a remover that stops.
+    Departure,
     LostMembers,
     EarlierState,
 }
@@ -109,6 +113,8 @@ const REMOVER_CHANGE: Protocol = Protocol {
     feature: Feature::RemoverChange,
     ..OLD_SERVER
 };
+const DEPARTURE: Protocol =
+    Protocol { outage_limits: [4, 0, 4], promise_mask: 0b101, feature: Feature::Departure, ..REMOVER_CHANGE };
 const LOST_MEMBERS: Protocol =
     Protocol { feature: Feature::LostMembers, witness_mask: 0b100, can_wipe: false, ..OLD_SERVER };
 const EARLIER_STATE: Protocol = Protocol { feature: Feature::EarlierState, ..OLD_SERVER };
@@ -125,6 +131,11 @@ impl Protocol {
 
     fn uses_promises(&self, index: usize) -> bool {
         self.promise_mask & 1 << index != 0 && self.outage_limits[index] > 0
+    }
+
+    /// Whether nodes 1 and 2 are the removers of node 0, with their own heartbeats and gaps.
+    fn has_real_removers(&self) -> bool {
+        matches!(self.feature, Feature::RemoverChange | Feature::Departure)
     }
 
     fn get_lease_ticks(&self, index: usize) -> u8 {
@@ -168,10 +179,10 @@ impl Model for Protocol {
         add_actions(self.can_restore, &[SaveSnapshot, RestoreSnapshot]);
         add_actions(self.feature == Feature::LostMembers, &[RenewBySecondRemover, VoteAsSecondRemover]);
         add_actions(
-            self.feature == Feature::RemoverChange,
+            self.has_real_removers(),
             &[false, true].map(|is_reply_lost| ChangeRemovers { is_reply_lost }),
         );
-        add_actions(self.feature == Feature::RemoverChange, &[Depart, RemoveByDeparture]);
+        add_actions(self.feature == Feature::Departure, &[Depart, RemoveAfterDeparture]);
         for index in 0..self.node_count {
             add_actions(true, &[Join(index), Heartbeat(index), Remove(index)]);
             add_actions(self.witness_mask & 1 << index != 0, &[StartPurgeWait(index)]);
@@ -221,6 +232,7 @@ impl Model for Protocol {
             {
                 Feature::None => state.reset_count == protocol.reset_count,
                 Feature::RemoverChange => state.nodes[0].remover_lists == 0b10,
+                Feature::Departure => state.store.has_departure && state.nodes[0].remover_lists == 0b10,
                 Feature::LostMembers => {
                     state.store.records[0].is_some_and(|record| record.is_lost)
                         && list_serving(state).count() == 3
@@ -261,8 +273,13 @@ fn fencing_and_purges_hold_while_a_joiner_serves_without_the_store() {
 }
 
 #[test]
-fn fencing_holds_through_a_change_or_a_departure_of_removers() {
+fn fencing_holds_through_a_change_of_removers() {
     assert_properties(REMOVER_CHANGE);
+}
+
+#[test]
+fn fencing_holds_if_a_departure_counts_as_a_vote() {
+    assert_properties(DEPARTURE);
 }
 
 #[test]
@@ -300,10 +317,11 @@ fn each_defect_has_a_counterexample() {
         (Defect::DropReplacedListAtOnce, REMOVER_CHANGE, FENCING),
         (Defect::DropUnacknowledgedList, REMOVER_CHANGE, FENCING),
         (Defect::VoteAfterGap, REMOVER_CHANGE, FENCING),
-        (Defect::DepartDuringPromise, REMOVER_CHANGE, FENCING),
-        (Defect::CountDepartureAfterGap, REMOVER_CHANGE, FENCING),
         (Defect::VoteDuringPromise, NEW_SERVER, FENCING),
         (Defect::PromiseAfterVote, LOST_MEMBERS, FENCING),
+        (Defect::DepartDuringPromise, DEPARTURE, FENCING),
+        (Defect::CountDepartureAfterGap, DEPARTURE, FENCING),
+        (Defect::JoinerHasNoGap, DEPARTURE, FENCING),
         (Defect::KeepTimersAfterRestore, NO_PROMISES, FENCING),
         (Defect::RemoveWithoutVotes, NEW_SERVER, FENCING),
         (Defect::RemoveAtRemoversLimit, MIXED_LIMITS, FENCING),

@@ -1,6 +1,6 @@
 //! The model's state, and the passage of time.
 
-use crate::{DEFAULT_OUTAGE_LIMIT, Defect, Feature, NODE_COUNT, Protocol, TIMEOUT};
+use crate::{DEFAULT_OUTAGE_LIMIT, Defect, NODE_COUNT, Protocol, TIMEOUT};
 
 /// In [`Node::remover_lists`]: the empty list from before the join, which no promise satisfies.
 pub const EMPTY_LIST: u8 = 0b100;
@@ -67,9 +67,9 @@ pub struct Record {
 pub struct Store {
     pub records: [Option<Record>; NODE_COUNT],
     pub has_purge: bool,
-    /// Whether node 1 has stopped, and so counts as a vote against node 0's first list.
-    pub has_departure: bool,
     pub quarantine_ticks: u8,
+    /// Whether the tombstone of node 1 says that it gives no more promises.
+    pub has_departure: bool,
     /// The largest outage limit that any member has had, and at least the default after a wipe.
     pub outage_limit: u8,
 }
@@ -153,7 +153,7 @@ impl Protocol {
                 node.stage = Stage::Ended;
             }
             let has_gap = node.heartbeat_age >= TIMEOUT;
-            node.has_gap_as_remover |= has_gap && index > 0 && self.feature == Feature::RemoverChange;
+            node.has_gap_as_remover |= has_gap && index > 0 && self.has_real_removers();
             if has_gap && !self.has_defect(Defect::WitnessSurvivesGap) {
                 (node.gapless_ticks, node.is_witness) = (0, false);
                 state.cancel_purge_wait(index);
