@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::fingerprints::derive_fingerprints;
 use crate::hooks::NodeHooks;
-use crate::logging::log_changes;
+use crate::logging::{SecretLog, log_changes};
 use crate::old_ring::OldRingMonitor;
 use crate::peers::{call_peer, check_address};
 use crate::store::StoreClient;
@@ -72,6 +72,7 @@ pub(crate) struct Driver {
     /// The number of members in the last ring.
     member_count: usize,
     old_ring: OldRingMonitor,
+    secret_log: SecretLog,
 }
 
 impl Driver {
@@ -102,6 +103,7 @@ impl Driver {
             compaction_failure_count: 0,
             member_count: 0,
             old_ring: OldRingMonitor::default(),
+            secret_log: SecretLog::default(),
         }
     }
 
@@ -109,7 +111,7 @@ impl Driver {
         let needs_fingerprints = self.store.as_ref().is_some_and(|store| !store.checks_secret());
         loop {
             if needs_fingerprints {
-                self.machine.set_fingerprints(derive_fingerprints(&self.security.borrow()));
+                self.update_fingerprints();
             }
             if self.hooks.is_shedding_requests() {
                 self.machine.record_overload(read_clock());
@@ -149,6 +151,15 @@ impl Driver {
                 () = sleep(wake_at.duration_since(now)) => {}
             }
         }
+    }
+
+    fn update_fingerprints(&mut self) {
+        let fingerprints = derive_fingerprints(&self.security.borrow());
+        if self.publishers.statistics.borrow().member_state.is_some() {
+            let linked = self.publishers.linked_fingerprints.borrow();
+            self.secret_log.log_change(&fingerprints, linked.as_deref().unwrap_or_default());
+        }
+        self.machine.set_fingerprints(fingerprints);
     }
 
     fn handle_command(&mut self, command: Command) {

@@ -1,6 +1,33 @@
 //! Log lines for the changes of a node's membership that an operator must know.
 
-use kvfence_core::membership::{Phase, Statistics};
+use kvfence_core::membership::{Fingerprint, Phase, Statistics};
+
+/// Tells the operator of a rotation when clients can use the new secret.
+#[derive(Default)]
+pub(crate) struct SecretLog {
+    /// The node's fingerprints, and how many of them were linked, at the last call.
+    logged: Option<(Vec<Fingerprint>, usize)>,
+}
+
+impl SecretLog {
+    pub fn log_change(&mut self, fingerprints: &[Fingerprint], linked: &[Fingerprint]) {
+        let secret_count = fingerprints.len();
+        let accepted_count = fingerprints.iter().filter(|fingerprint| linked.contains(fingerprint)).count();
+        let previous = self.logged.replace((fingerprints.to_vec(), accepted_count));
+        if previous == self.logged {
+            return;
+        }
+        if accepted_count < secret_count {
+            tracing::warn!(
+                secret_count,
+                accepted_count,
+                "the node refuses a new secret until etcd has linked it to the ring"
+            );
+        } else if previous.is_some() || secret_count > 1 {
+            tracing::info!(secret_count, "the node accepts all of its secrets");
+        }
+    }
+}
 
 pub(crate) fn log_changes(previous: &Statistics, current: &Statistics) {
     if current.phase != previous.phase {
