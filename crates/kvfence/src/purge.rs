@@ -1,7 +1,7 @@
 //! `kvfence purge`.
 
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::builder::NonEmptyStringValueParser;
@@ -12,6 +12,8 @@ use kvfence_core::message::purge::{PurgeWait, PurgeWaitCause};
 use crate::output::print_line;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A wait is reported again once its end has moved by more than this.
+const ESTIMATE_TOLERANCE: Duration = Duration::from_secs(15);
 /// The purge is complete in this release's ring, and a ring of an earlier release is running.
 const OLD_RING_EXIT_CODE: i32 = 3;
 
@@ -38,9 +40,14 @@ pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
     let config = cluster.create_client_config()?;
     let mut call = PurgeCall::new(&tenant, model_version.as_deref(), timeout.unwrap_or(DEFAULT_TIMEOUT));
     (call.extends_timeout, call.are_old_nodes_stopped) = (timeout.is_none(), old_nodes_stopped);
-    let mut last_cause = None;
+    let mut last_report: Option<(PurgeWait, Instant)> = None;
     let purge = call.run(&config, |wait| {
-        if last_cause.replace(wait.cause) != Some(wait.cause) {
+        let is_reported = last_report.is_some_and(|(last, reported_at)| {
+            last.cause == wait.cause
+                && reported_at.elapsed() + wait.remaining <= last.remaining + ESTIMATE_TOLERANCE
+        });
+        if !is_reported {
+            last_report = Some((wait, Instant::now()));
             report_wait(wait);
         }
     });
