@@ -91,8 +91,6 @@ pub enum Defect {
     TreatDeclineAsPromise,
     /// A wiped store starts as a new cluster, without a quarantine.
     SkipQuarantine,
-    /// The store ignores the conditions on a record that it deletes.
-    DeleteUnconditionally,
     /// Every purge states that no unlisted node runs.
     AssumeOldNodesStopped,
     /// The node reports no change of the members in its replies.

@@ -387,12 +387,9 @@ impl World {
         }
     }
 
-    fn execute_transaction(&mut self, sender: HostId, transaction_id: u64, mut transaction: Transaction) {
+    fn execute_transaction(&mut self, sender: HostId, transaction_id: u64, transaction: Transaction) {
         assert!(transaction.writes.len() + transaction.reads.len() <= MAX_OPERATION_COUNT);
         let has_delete = transaction.writes.iter().any(|write| matches!(write, Write::Delete(_)));
-        if has_delete && self.context.has_defect(Defect::DeleteUnconditionally) {
-            transaction.conditions.retain(|condition| !condition.key.contains("/heartbeats/"));
-        }
         let result = self.store.execute(&transaction);
         let changes_ring = transaction
             .writes

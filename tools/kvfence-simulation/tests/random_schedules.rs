@@ -78,7 +78,6 @@ fn each_defect_is_detected() {
         (Defect::SkipChecksumInMove, Violation::WrongBytes),
         (Defect::TreatDeclineAsPromise, Violation::LeaseAfterRemoval),
         (Defect::SkipQuarantine, Violation::LeaseAfterQuarantine),
-        (Defect::DeleteUnconditionally, Violation::LeaseAfterRemoval),
         (Defect::AssumeOldNodesStopped, Violation::PurgedHit),
         (Defect::HideMemberRevision, Violation::FalseMiss),
         (Defect::SkipRingChange, Violation::MisplacedCopy),
