@@ -17,12 +17,13 @@ use crate::network::{HostId, Noise, STORE_HOST};
 use crate::node::Node;
 use crate::world::World;
 
-const FAULT_KIND_COUNT: u32 = 21;
+const FAULT_KIND_COUNT: u32 = 22;
 const RESTORE_KIND: u32 = 14;
 const LOST_HISTORY_KIND: u32 = 17;
 const SUSPENDED_READ_KIND: u32 = 18;
 const INTERRUPTED_MOVE_KIND: u32 = 19;
 const LATE_MOVE_KIND: u32 = 20;
+const HIDDEN_RING_KIND: u32 = 21;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(25);
 /// The time in which a cluster must converge after the last fault. It includes the remaining pauses.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -139,6 +140,8 @@ fn run_schedule(
             run_suspended_read(&mut world, &mut random);
         } else if kind == INTERRUPTED_MOVE_KIND {
             run_interrupted_move(&mut world, &mut random);
+        } else if kind == HIDDEN_RING_KIND {
+            run_hidden_ring(&mut world, &mut random);
         } else if kind == LATE_MOVE_KIND {
             run_late_move(&mut world, &mut random);
         } else {
@@ -234,6 +237,28 @@ fn run_lost_history(world: &mut World, random: &mut SmallRng) {
         .for_each(|host| world.inject_fault(Fault::Kill(host)));
     world.inject_fault(Fault::RestoreSnapshot(0));
     world.inject_fault(draw_foreign_writes(random));
+}
+
+/// Cuts most nodes off from the store, so that they serve on promises. A wipe or a restore then hides them, and a
+/// new node purges.
+fn run_hidden_ring(world: &mut World, random: &mut SmallRng) {
+    let add_node = |world: &mut World| {
+        world.inject_fault(Fault::AddNode(format!("added-{}", world.context.network.count_hosts())));
+        *world.list_node_hosts().last().expect("a node was added")
+    };
+    let is_restore = !world.context.settings.is_new_cluster && random.random();
+    if is_restore {
+        world.inject_fault(Fault::SaveSnapshot);
+        (0..random.random_range(1..5)).for_each(|_| _ = add_node(world));
+        world.run_for(Duration::from_secs(10).mul_f64(random.random()));
+    }
+    let hidden = world.list_node_hosts().into_iter().filter(|_| random.random_bool(0.9)).collect();
+    world.inject_fault(Fault::Cut(hidden, vec![STORE_HOST], 2 * MAX_FAULT_DURATION));
+    world.inject_fault(if is_restore { Fault::RestoreSnapshot(0) } else { Fault::WipeStore });
+    let node = add_node(world);
+    world.run_for(Duration::from_secs(16).mul_f64(random.random()));
+    world.inject_fault(draw_purge(node, random));
+    world.run_for(MAX_FAULT_DURATION);
 }
 
 /// Pauses the clients within two round trips of a restore's start, and purges or isolates a node meanwhile.

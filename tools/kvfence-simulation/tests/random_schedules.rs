@@ -2,9 +2,11 @@
 
 use kvfence_simulation::{Defect, Violation, run_fuzzed_seed, run_seed, run_seeds};
 
+const THREAD_COUNT: usize = 4;
+
 #[test]
 fn no_schedule_breaks_an_invariant() {
-    let summary = run_seeds(0..5000, 4);
+    let summary = run_seeds(0..5000, THREAD_COUNT);
     assert_eq!(summary.failures, []);
     let counters = summary.counters;
     assert!(counters.hit_count > counters.get_count / 5, "{counters:?}");
@@ -55,8 +57,7 @@ fn equal_seeds_give_equal_runs() {
 
 #[test]
 fn each_defect_is_detected() {
-    let mut undetected = Vec::new();
-    for (defect, expected) in [
+    let cases = [
         (Defect::SkipChecksum, Violation::WrongBytes),
         (Defect::CommitWithoutRequest, Violation::UncommittedHit),
         (Defect::KeepBlocksAcrossEpochs, Violation::CrossedEpoch),
@@ -82,10 +83,19 @@ fn each_defect_is_detected() {
         (Defect::HideMemberRevision, Violation::FalseMiss),
         (Defect::SkipRingChange, Violation::MisplacedCopy),
         (Defect::ExceedDriftMargin, Violation::LeaseAfterRemoval),
-    ] {
+    ];
+    let is_undetected = |&(defect, expected): &(Defect, Violation)| {
         let seed = (0..5000).find(|seed| run_seed(*seed, Some(defect)).failures.contains(&(*seed, expected)));
-        undetected.extend(seed.is_none().then_some((defect, expected)));
         println!("{defect:?}: first detected at seed {seed:?}");
-    }
+        seed.is_none()
+    };
+    let undetected = std::thread::scope(|scope| {
+        let spawn_thread = |index| {
+            let cases = cases.into_iter().skip(index).step_by(THREAD_COUNT);
+            scope.spawn(move || Vec::from_iter(cases.filter(is_undetected)))
+        };
+        let threads = Vec::from_iter((0..THREAD_COUNT).map(spawn_thread));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
     assert_eq!(undetected, []);
 }
