@@ -23,3 +23,9 @@ the whole change is refused, with an error that names the markers. An empty conf
 **Tests.** `no_part_of_a_file_of_format_2_loads` and `no_part_of_a_file_with_checksums_has_another_key` try every prefix. Of 36 generated variants of the two
 sample files (line ends, byte order mark, spacing, quoting), none was misread. Two led to changes: `format = "2"` is accepted like other quoted numbers,
 and a secret file with only carriage returns names that cause even if it starts with a comment.
+
+## A file with only comments
+
+The first version refused every file without a key, because comments could precede `format = 2`. A tester found that 78f19f5 had opened a file that said
+only `# No limit.`, and that a node with it no longer started. `format = 2` must now be in the first line, so no prefix of such a file consists of comments,
+and a file of comments opens as before. Only an empty file is refused: it is the most likely truncation, and it stores nothing.

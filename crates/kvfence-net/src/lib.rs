@@ -41,9 +41,7 @@ pub use revocation::Access;
 pub use security::{ClientSecurity, DEFAULT_CLUSTER_NAME, ServerSecurity};
 pub use send_queue::SendQueue;
 pub use sender::Sender;
-pub use socket::{
-    Connection, bind_listener, is_retransmission_timeout_refused, raise_descriptor_limit,
-};
+pub use socket::{Connection, bind_listener, is_retransmission_timeout_refused, raise_descriptor_limit};
 pub use splice::count_fallback_bytes;
 pub use threads::{request_short_time_slice, run_with_blocked_signals, spawn_thread};
 pub use tls::{ClientTls, ServerTls, extract_host};

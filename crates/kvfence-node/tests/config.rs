@@ -53,7 +53,8 @@ fn markers_of_format_2_must_be_the_first_and_the_last_key() {
         format!("\u{feff}# cache-0\r\n\r\n format=2 # x\r\n{REQUIRED_KEYS}\t[ end ] # y\r\n\r\n# z\r\n");
     assert_eq!(parse_config(&text, &[]).unwrap().memory, ByteSize::mib(4));
     for (text, expected_cause) in [
-        ("# No limit.\n", "it has no key"),
+        ("\n", "it is empty"),
+        ("# No limit.\nformat = 2\n[end]", "in the first line"),
         ("format = 2\nweight = 2\n", "has no `[end]`"),
         ("format = 3\n[end]", "expected `format = 2`"),
         ("weight = 2\n[end]", "expected `format = 2`"),

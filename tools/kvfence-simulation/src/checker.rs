@@ -1,7 +1,6 @@
 //! Checks the invariants against the true time and the true contents of the store.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use kvfence_core::identity::Namespace;
@@ -146,8 +145,8 @@ struct EpochHistory {
     has_begun: bool,
     /// The node's clock has stopped once, so its leases and ages may be too long.
     has_frozen_clock: bool,
-    /// The true times at which the last heartbeat's lease was set, and at which it ends.
-    heartbeat_lease: Range<Duration>,
+    /// The end of the lease without promises.
+    heartbeat_lease_end: Duration,
     /// The epoch issues no grant from this time on, and no block may move from it.
     latest_lease_end: Duration,
     /// A peer or the node itself has deleted its record, even if a restore has undone that.
@@ -296,30 +295,17 @@ impl Checker {
         self.report_if(has_begun, Violation::EpochIssuedTwice);
     }
 
-    /// Records a lease from a heartbeat that ends at the true time `lease_end`.
-    pub fn record_heartbeat_lease(&mut self, epoch: Epoch, lease_end: Duration, now: Duration) {
-        self.epochs.entry(epoch).or_default().heartbeat_lease = now..lease_end;
-        self.record_lease(epoch, lease_end, now);
-    }
-
-    /// Records a lease from promises that ends at the true time `lease_end`.
-    pub fn record_promised_lease(
+    /// Records a lease that ends at the true time `lease_end`, and would end at `heartbeat_lease_end` without promises.
+    pub fn record_lease(
         &mut self,
         epoch: Epoch,
         lease_end: Duration,
-        outage_limit: Duration,
+        heartbeat_lease_end: Duration,
         now: Duration,
     ) {
-        self.counters.promise_renewal_count += 1;
-        let history = &self.epochs[&epoch];
-        let limit = (history.heartbeat_lease.start + outage_limit).max(history.heartbeat_lease.end).max(now);
-        let is_violated = lease_end > limit + Duration::from_micros(1) && !history.has_frozen_clock;
-        self.report_if(is_violated, Violation::LeaseAfterOutageLimit);
-        self.record_lease(epoch, lease_end, now);
-    }
-
-    fn record_lease(&mut self, epoch: Epoch, lease_end: Duration, now: Duration) {
+        self.counters.promise_renewal_count += u64::from(lease_end > heartbeat_lease_end);
         let history = self.epochs.entry(epoch).or_default();
+        history.heartbeat_lease_end = heartbeat_lease_end;
         history.latest_lease_end = history.latest_lease_end.max(lease_end);
         self.check_lease(epoch, now);
     }
@@ -336,7 +322,7 @@ impl Checker {
         if !ring.members.is_empty() && self.opened_generations.insert(generation) {
             self.counters.generation_count += 1;
             let has_lease =
-                |history: &EpochHistory| now < history.heartbeat_lease.end && !history.has_frozen_clock;
+                |history: &EpochHistory| now < history.heartbeat_lease_end && !history.has_frozen_clock;
             let is_violated = self
                 .epochs
                 .iter()

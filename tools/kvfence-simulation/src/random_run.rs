@@ -17,13 +17,14 @@ use crate::network::{HostId, Noise, STORE_HOST};
 use crate::node::Node;
 use crate::world::World;
 
-const FAULT_KIND_COUNT: u32 = 22;
+const FAULT_KIND_COUNT: u32 = 23;
 const RESTORE_KIND: u32 = 14;
 const LOST_HISTORY_KIND: u32 = 17;
 const SUSPENDED_READ_KIND: u32 = 18;
 const INTERRUPTED_MOVE_KIND: u32 = 19;
 const LATE_MOVE_KIND: u32 = 20;
 const HIDDEN_RING_KIND: u32 = 21;
+const MISSED_PURGE_KIND: u32 = 22;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(25);
 /// The time in which a cluster must converge after the last fault. It includes the remaining pauses.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -142,6 +143,8 @@ fn run_schedule(
             run_interrupted_move(&mut world, &mut random);
         } else if kind == HIDDEN_RING_KIND {
             run_hidden_ring(&mut world, &mut random);
+        } else if kind == MISSED_PURGE_KIND {
+            run_drain_that_misses_a_purge(&mut world, &mut random);
         } else if kind == LATE_MOVE_KIND {
             run_late_move(&mut world, &mut random);
         } else {
@@ -199,6 +202,12 @@ fn draw_faults(kind: u32, world: &World, random: &mut SmallRng) -> Vec<Fault> {
     }
 }
 
+/// Starts a node with a new name, and returns its host.
+fn add_node(world: &mut World) -> HostId {
+    world.inject_fault(Fault::AddNode(format!("added-{}", world.context.network.count_hosts())));
+    *world.list_node_hosts().last().expect("a node was added")
+}
+
 fn draw_purge(node: HostId, random: &mut SmallRng) -> Fault {
     let model_version = random.random_bool(0.5).then(|| "v1".into());
     Fault::Purge(node, PurgeScope { tenant: "acme".into(), model_version })
@@ -225,8 +234,7 @@ fn run_lost_history(world: &mut World, random: &mut SmallRng) {
     world.run_for(Duration::from_millis(10));
     world.inject_fault(Fault::SaveSnapshot);
     if present.is_empty() || random.random() {
-        world.inject_fault(Fault::AddNode(format!("added-{}", world.context.network.count_hosts())));
-        present.extend(world.list_node_hosts().last());
+        present.push(add_node(world));
     }
     world.run_for(duration / 10);
     world.inject_fault(draw_purge(*present.choose(random).expect("not empty"), random));
@@ -242,10 +250,6 @@ fn run_lost_history(world: &mut World, random: &mut SmallRng) {
 /// Cuts most nodes off from the store, so that they serve on promises. A wipe or a restore then hides them, and a
 /// new node purges.
 fn run_hidden_ring(world: &mut World, random: &mut SmallRng) {
-    let add_node = |world: &mut World| {
-        world.inject_fault(Fault::AddNode(format!("added-{}", world.context.network.count_hosts())));
-        *world.list_node_hosts().last().expect("a node was added")
-    };
     let is_restore = !world.context.settings.is_new_cluster && random.random();
     if is_restore {
         world.inject_fault(Fault::SaveSnapshot);
@@ -261,7 +265,8 @@ fn run_hidden_ring(world: &mut World, random: &mut SmallRng) {
     world.run_for(MAX_FAULT_DURATION);
 }
 
-/// Pauses the clients within two round trips of a restore's start, and purges or isolates a node meanwhile.
+/// Pauses the clients within two round trips of a restore's start, and meanwhile purges, isolates a node or adds
+/// several.
 fn run_suspended_read(world: &mut World, random: &mut SmallRng) {
     let (get_count, round_trip) =
         (world.get_counters().get_count, 4 * world.context.settings.node_link.delay);
@@ -276,11 +281,11 @@ fn run_suspended_read(world: &mut World, random: &mut SmallRng) {
     }
     world.run_for(2 * round_trip);
     let node = *nodes.choose(random).expect("the world has a node");
-    world.inject_fault(if random.random() {
-        draw_purge(node, random)
-    } else {
-        Fault::Isolate(vec![node], duration)
-    });
+    match random.random_range(0..3) {
+        0 => world.inject_fault(draw_purge(node, random)),
+        1 => world.inject_fault(Fault::Isolate(vec![node], duration)),
+        _ => (0..4).for_each(|_| _ = add_node(world)),
+    }
     world.run_for(duration);
 }
 
@@ -311,8 +316,7 @@ fn run_interrupted_move(world: &mut World, random: &mut SmallRng) {
     world.run_for(duration);
 }
 
-/// Delays a drain until the sender's last lease is nearly over, and then pauses receivers for less than a lease. The
-/// sender may miss a purge.
+/// Delays a drain until the sender's last lease is nearly over, and then pauses receivers for less than a lease.
 fn run_late_move(world: &mut World, random: &mut SmallRng) {
     let nodes = world.list_node_hosts();
     let sender = *nodes.choose(random).expect("the world has a node");
@@ -320,14 +324,8 @@ fn run_late_move(world: &mut World, random: &mut SmallRng) {
     let delay = Duration::from_secs_f64(random.random_range(2.0..5.0));
     world.inject_fault(Fault::Cut(vec![sender], others.clone(), delay));
     world.inject_fault(Fault::Drain(sender));
-    world.run_until(Duration::from_secs(1), |world| {
-        let get_state = |node: &Node| node.state.get_move_progress().member_state;
-        world.nodes.get(&sender).and_then(get_state).is_none_or(|state| state == MemberState::Standby)
-    });
+    run_until_standby(world, sender);
     world.inject_fault(Fault::Cut(vec![sender], vec![STORE_HOST], MAX_FAULT_DURATION));
-    if let Some(&host) = others.choose(random).filter(|_| random.random()) {
-        world.inject_fault(draw_purge(host, random));
-    }
     world.run_for(delay);
     run_until_move_get(world, random);
     let duration = Duration::from_secs_f64(random.random_range(2.0..4.0));
@@ -335,6 +333,28 @@ fn run_late_move(world: &mut World, random: &mut SmallRng) {
         world.inject_fault(Fault::Pause(host, duration));
     }
     world.run_for(duration);
+}
+
+/// Pauses a draining node before its moves and cuts it off from the store, so that it offers blocks which the others
+/// have purged meanwhile.
+fn run_drain_that_misses_a_purge(world: &mut World, random: &mut SmallRng) {
+    let nodes = world.list_node_hosts();
+    let [sender, purger] = [(); 2].map(|()| *nodes.choose(random).expect("the world has a node"));
+    world.inject_fault(Fault::Drain(sender));
+    run_until_standby(world, sender);
+    world.inject_fault(Fault::Pause(sender, Duration::from_secs_f64(random.random_range(0.5..3.0))));
+    world.inject_fault(Fault::Cut(vec![sender], vec![STORE_HOST], MAX_FAULT_DURATION));
+    world.inject_fault(draw_purge(purger, random));
+    world.run_for(MAX_FAULT_DURATION.mul_f64(random.random()));
+}
+
+/// Advances the time until the node at `host` has just read that it takes no blocks, or by 1 s.
+fn run_until_standby(world: &mut World, host: HostId) {
+    let end = world.get_time() + Duration::from_secs(1);
+    let takes_blocks = |node: &Node| node.state.get_move_progress().member_state > Some(MemberState::Standby);
+    while world.nodes.get(&host).is_some_and(takes_blocks) && world.get_time() < end {
+        world.run_for(2 * world.context.settings.node_link.delay);
+    }
 }
 
 /// Advances the time until within a round trip after the next get for a move, or by 2 s.

@@ -1,6 +1,6 @@
 //! Turns a TOML file into default values of flags, so that one parser validates all three sources.
 //!
-//! A file of format 2 starts with `format = 2` and ends with `[end]`, and a file without a key is refused. So no proper
+//! A file of format 2 has `format = 2` in its first line and ends with `[end]`, and a blank file is refused. So no proper
 //! prefix of such a file loads with other settings. A file without `format` can only be compared with its predecessor.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,24 +36,25 @@ impl ConfigFile {
     fn parse(text: String) -> anyhow::Result<Self> {
         let mut table: Table = text.parse()?;
         ensure!(
-            !table.is_empty(),
-            "it may be incomplete, because it has no key; a file without settings has the lines `format = 2` and `[end]`"
+            !text.trim().is_empty(),
+            "it may be incomplete, because it is empty; a file without settings has the lines `format = 2` and `[end]`"
         );
         let (format, end) = (table.remove("format"), table.remove("end"));
         let has_end_marker = format.is_some() || end.is_some();
         if has_end_marker {
-            let lines =
-                || text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+            let lines = || text.lines().map(str::trim).filter(|line| !line.is_empty());
             let has_key = |line: &str, key| line.parse::<Table>().is_ok_and(|table| table.contains_key(key));
             ensure!(
                 format.is_some_and(|format| format == 2.into() || format == "2".into())
                     && lines().next().is_some_and(|line| has_key(line, "format")),
-                "expected `format = 2` before all other keys"
+                "expected `format = 2` in the first line, before all other keys and comments"
             );
             ensure!(end.is_some(), "it is incomplete: it starts with `format = 2`, but has no `[end]`");
             ensure!(
                 end == Some(Table::new().into())
-                    && lines().next_back().is_some_and(|line| line.starts_with('[') && has_key(line, "end")),
+                    && lines()
+                        .rfind(|line| !line.starts_with('#'))
+                        .is_some_and(|line| line.starts_with('[') && has_key(line, "end")),
                 "expected `[end]` in the last line; move the keys that follow it"
             );
         }
@@ -244,7 +245,7 @@ mod tests {
     const SETTINGS: &str = "default_tenant_max_age = '7d'\n[tenant_max_age]\nacme = '24h'\n";
 
     fn add_markers(settings: &str) -> String {
-        format!("# The limits of every node\nformat = 2\n{settings}[end]")
+        format!("\nformat = 2\n# The limits of every node\n{settings}[end]")
     }
 
     fn reload_policies(old_text: &str, new_text: &str) -> anyhow::Result<()> {
@@ -259,6 +260,11 @@ mod tests {
         for part in (0..text.len()).map(|length| &text[..length]) {
             assert!(parse_policies(part).is_err(), "{part:?}");
         }
+    }
+
+    #[test]
+    fn file_of_an_earlier_release_may_have_only_comments() {
+        assert_eq!(parse_policies("# No limit.\n").unwrap(), Policies::default());
     }
 
     #[test]

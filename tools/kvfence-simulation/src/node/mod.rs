@@ -14,7 +14,7 @@ use copies::CopyCheck;
 use cpu::FrameQueue;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
-use kvfence_core::lease::Lease;
+use kvfence_core::lease::{Lease, subtract_drift_margin};
 use kvfence_core::membership::store::TransactionResult;
 use kvfence_core::membership::{
     Config, MAX_MEMBER_TIMEOUT, Machine, Output, PeerCall, PeerReply, PurgePosition, PurgeScope, Timing,
@@ -30,7 +30,7 @@ use moves::RunningExchange;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::checker::{PAYLOAD_BYTES, generate_payload};
+use crate::checker::{PAYLOAD_BYTES, Violation, generate_payload};
 use crate::context::{Context, parse_address};
 use crate::fault::Defect;
 use crate::message::{Frame, Message, NodeMessage};
@@ -62,8 +62,9 @@ pub struct Node {
     copy_check: CopyCheck,
     /// The true time of the earliest scheduled wake.
     wake_at: Duration,
-    /// The machine's epochs and heartbeats at the last lease. A lease without a new one rests on promises.
-    renewal_count: u64,
+    /// When the last transaction was sent, and when the last acknowledged join or heartbeat was.
+    transaction_sent_at: Timestamp,
+    heartbeat_sent_at: Timestamp,
     /// The request and true start time of each purge that this node runs.
     purges: BTreeMap<u64, (PurgeRequest, Duration)>,
 }
@@ -104,7 +105,8 @@ impl Node {
             connection: None,
             copy_check: CopyCheck::default(),
             wake_at: Duration::ZERO,
-            renewal_count: 0,
+            transaction_sent_at: Timestamp::ZERO,
+            heartbeat_sent_at: Timestamp::ZERO,
             purges: BTreeMap::new(),
         }
     }
@@ -289,7 +291,17 @@ impl Node {
     fn finish_transaction(&mut self, result: Option<TransactionResult>, now: Timestamp) {
         self.transaction = None;
         match result {
-            Some(result) => self.machine.handle_result(&result, now).expect("the store holds valid records"),
+            Some(result) => {
+                let count_renewals = |machine: &Machine| {
+                    let statistics = machine.get_statistics(now);
+                    statistics.epoch_count + statistics.heartbeat_count
+                };
+                let previous_count = count_renewals(&self.machine);
+                self.machine.handle_result(&result, now).expect("the store holds valid records");
+                if count_renewals(&self.machine) > previous_count {
+                    self.heartbeat_sent_at = self.transaction_sent_at;
+                }
+            }
             None => {
                 self.connection = None;
                 self.machine.handle_store_error(now);
@@ -313,6 +325,7 @@ impl Node {
         match output {
             Output::Transact(transaction) => {
                 let transaction_id = context.network.allocate_id();
+                self.transaction_sent_at = context.network.read_clock(self.host);
                 self.transaction = Some((transaction_id, now + self.timing.request_timeout()));
                 let restart_count = *self.connection.get_or_insert(context.restart_count);
                 let message =
@@ -373,16 +386,15 @@ impl Node {
         }
     }
 
-    fn record_lease(&mut self, Lease { epoch, expires_at }: Lease, context: &mut Context) {
-        let (now, clock) = (context.network.now, context.network.read_clock(self.host));
-        let lease_end = now + context.network.convert_to_delay(self.host, expires_at);
-        let statistics = self.machine.get_statistics(clock);
-        let renewal_count = statistics.epoch_count + statistics.heartbeat_count;
-        if std::mem::replace(&mut self.renewal_count, renewal_count) < renewal_count {
-            context.checker.record_heartbeat_lease(epoch, lease_end, now);
-        } else {
-            context.checker.record_promised_lease(epoch, lease_end, self.timing.outage_limit, now);
-        }
+    fn record_lease(&self, Lease { epoch, expires_at }: Lease, context: &mut Context) {
+        let heartbeat_end = self.heartbeat_sent_at + subtract_drift_margin(self.timing.member_timeout);
+        let limit =
+            heartbeat_end.max(self.heartbeat_sent_at + subtract_drift_margin(self.timing.outage_limit));
+        context.checker.report_if(expires_at > limit, Violation::LeaseAfterOutageLimit);
+        let now = context.network.now;
+        let [end, heartbeat_end] = [expires_at, expires_at.min(heartbeat_end)]
+            .map(|time| now + context.network.convert_to_delay(self.host, time));
+        context.checker.record_lease(epoch, end, heartbeat_end, now);
     }
 
     fn call_peer(&self, call: PeerCall, context: &mut Context) {
