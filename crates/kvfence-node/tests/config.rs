@@ -50,7 +50,7 @@ fn start_does_not_refuse_a_nonblocking_writer_of_the_file() {
 #[test]
 fn markers_of_format_2_must_be_the_first_and_the_last_key() {
     let text =
-        format!("\u{feff}# cache-0\r\n\r\n format=2 # x\r\n{REQUIRED_KEYS}\t[ end ] # y\r\n\r\n# z\r\n");
+        format!("\u{feff}\r\n format=2 # x\r\n# cache-0\r\n{REQUIRED_KEYS}\t[ end ] # y\r\n\r\n# z\r\n");
     assert_eq!(parse_config(&text, &[]).unwrap().memory, ByteSize::mib(4));
     for (text, expected_cause) in [
         ("\n", "it is empty"),
