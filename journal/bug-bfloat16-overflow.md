@@ -1,6 +1,6 @@
 # A quantizer hides a bfloat16 overflow
 
-Found by an independent tester (a model) on real vLLM servers: a checkpoint with weights of 1e38 gave 5 of 5 wrong answers. Fixed for vLLM's ordinary attention layers; otherwise open.
+Found by an independent tester (a model) on real vLLM servers: a checkpoint with weights of 1e38 gave 5 of 5 wrong answers. Fixed by the check below, and then by [a bound](overflow-bound.md).
 
 **Cause.** As [with float16](bug-quantized-activations-hide-nan.md), a later token's infinity spreads to the prefix, and a quantizer makes it finite. The infinity can be in a partial page, which no store reads.
 
@@ -32,7 +32,7 @@ The tests replace the expected failure that required a refusal of bfloat16.
 **Cost.** In each step with a prefill or with draft tokens, the worker reads the new pages once more and waits for the device. Its next step then cannot overlap this one.
 On one noisy CPU core, a prefill of 1,030 tokens took 2,047 ms instead of 1,891 ms. The cost on a GPU is unknown. Models without quantized activations are unaffected.
 
-**Open.** Each case has an expected failure.
+**Left open by this check.** Each case had an expected failure until the bound.
 
 | Case | Why | Test |
 |---|---|---|

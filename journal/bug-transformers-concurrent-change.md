@@ -26,7 +26,7 @@ parameters allocated until it is deleted. The identity is unchanged.
 - Beside `functional_call` on another thread, 24 of 700 copies retained its temporary weights. The constructor now compares the tensors of both
   models, and none of 846 did. `test_change_during_the_copy_is_refused`.
 
-**Still open**, each with an expected failure:
+**Left open by the copy**, and [decided later](prefill-precondition.md):
 
 - A model with custom code is not copied. `test_reverted_change_of_a_custom_model_does_not_affect_the_state`.
 - A model with compiled code is not copied. `torch.compile` returns a closure over the original module, and `Module.compile` does not
