@@ -19,7 +19,13 @@ from typing import Any, NamedTuple
 import torch
 
 from kvfence.adapters.allowlist import MODEL_TYPES
-from kvfence.adapters.weight_norms import MatrixNorms, UnboundedError, get_max_magnitude, take_matrices
+from kvfence.adapters.weight_norms import (
+    MatrixNorms,
+    UnboundedError,
+    get_max_magnitude,
+    read_parameters,
+    take_matrices,
+)
 
 _MAX_VALUE = 2.0**127
 # The longest sum over a request's tokens.
@@ -216,7 +222,7 @@ def _measure_layers(model: Any, hidden_size: int, divides_by_global_scale: bool)
         layer_path, name = match.groups() if (match := _LAYER_PATTERN.fullmatch(path)) else ("", path)
         try:
             _check_matrix_is_visible(module)
-            if parameters := dict(module.named_parameters(recurse=False)):
+            if parameters := read_parameters(module):
                 layer, class_name = layers[layer_path], type(module).__name__
                 if "Norm" in class_name:
                     layer.norm_outputs[name] = _take_norm_output(parameters, hidden_size)

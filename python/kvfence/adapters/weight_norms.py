@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 
 import torch
 
-# The names of a matrix. Its scales and its bias have the same prefix.
-_MATRIX_PATTERN = re.compile(r"(?P<prefix>|w13_|w2_)(weight|weight_packed|qweight)|(gate_up|up|down)_proj")
+# The names of a matrix. Its scales and its bias have the same prefix. vLLM's MLA derives the last two.
+_MATRIX_PATTERN = re.compile(r"(w13_|w2_)?(weight|weight_packed|qweight)|(gate_up|up|down)_proj|W_UK_T|W_UV")
 _SCALE_SUFFIXES = ("weight_scale", "weight_scale_inv", "scales")
 # Limits the temporary memory on a device that the KV cache has already filled.
 _CHUNK_ELEMENTS = 1 << 24
@@ -35,6 +35,17 @@ class MatrixNorms(NamedTuple):
 def get_max_magnitude(tensor: Any) -> float:
     """Return the largest absolute value. NaN counts as infinity."""
     return _measure_floats(tensor.detach().reshape(1, -1)).max_element
+
+
+def read_parameters(module: Any) -> dict[str, Any]:
+    """Return the parameters of `module` itself, with a 16-bit weight that vLLM has moved into oneDNN."""
+    parameters = dict(module.named_parameters(recurse=False))
+    if hasattr(module, "cpu_linear") and "weight" in parameters and not module.weight.numel():
+        # The product with the identity matrix is the transposed weight.
+        width = getattr(module, "input_size_per_partition", module.input_size)
+        identity = torch.eye(width, dtype=module.params_dtype)
+        parameters["weight"] = module.cpu_linear(identity, module.weight, None)
+    return parameters
 
 
 def take_matrices(parameters: dict[str, Any], *, divides_by_global_scale: bool) -> list[MatrixNorms]:

@@ -131,6 +131,26 @@ def test_fp8_model_is_covered_unless_a_scale_is_extreme(model_type):
     assert not is_covered(model)
 
 
+def test_matrices_that_vllm_derives_for_mla_are_measured():
+    model = create_small_model("deepseek_v3")
+    attention = model.model.layers[0].self_attn
+    attention.W_UK_T, attention.W_UV = (torch.nn.Parameter(torch.ones(4, 8, 16)) for _ in range(2))
+    assert is_covered(model)
+    attention.W_UV.data[3, 0, 0] = 1e30
+    assert not is_covered(model)
+
+
+def test_weight_in_a_cpu_kernel_is_measured_through_the_kernel():
+    model = create_small_model()
+    module = model.model.layers[0].mlp.up_proj
+    weight, module.weight = module.weight.data, torch.nn.Parameter(torch.empty(0))
+    module.input_size, module.params_dtype = weight.shape[1], weight.dtype
+    module.cpu_linear = lambda inputs, _, bias: torch.nn.functional.linear(inputs, weight, bias)
+    assert is_covered(model)
+    weight[-1, -1] = 1e30
+    assert not is_covered(model)
+
+
 def create_bytes(value, dtype=torch.uint8):
     return torch.full((8, 16), value, dtype=torch.uint8).view(dtype)
 
