@@ -1,10 +1,11 @@
 """The server runs a repeated transfer at most once, and never after the worker has released its pages."""
 
+from dataclasses import make_dataclass
 from unittest import mock
 
 import pytest
 
-from kvfence.adapters.lmcache.retransmission import AnswerTable
+from kvfence.adapters.lmcache.retransmission import MIN_SERVER_ID, AnswerTable, Retransmitter
 
 SERVER_ID, ANSWER, REFUSAL = 7, (b"event", True), (b"", False)
 
@@ -31,3 +32,13 @@ def test_transfer_that_raised_is_neither_repeated_nor_answered():
         with pytest.raises(RuntimeError):
             table.run_once([SERVER_ID, "a", 0, 0], run_transfer)
     assert run_transfer.call_count == 1
+
+
+@pytest.mark.parametrize(("server_id", "send_count"), [(None, 1), (0, 1), (1 << 48, 1), (MIN_SERVER_ID, 2)])
+def test_heartbeat_repeats_a_transfer_only_to_a_server_with_the_table(server_id, send_count):
+    client = mock.Mock()
+    send_store = client.store
+    Retransmitter(client, lambda: server_id)
+    client.store(make_dataclass("Key", ["request_configs"])(None))
+    client.ping(1)
+    assert send_store.call_count == send_count

@@ -17,6 +17,9 @@ TRANSFER_OPTION = "lmcache.kvfence.transfer"
 """In the `request_configs` of a transfer: the ids of the server and the sender, the transfer's number,
 and the sender's lowest number without an answer."""
 
+MIN_SERVER_ID = 1 << 49
+"""A server with a lower id has no `AnswerTable`, and would run each copy."""
+
 _METHOD_NAMES = ("store", "retrieve")
 # LMCache's answer for a transfer that it has not started.
 _REFUSAL = (b"", False)
@@ -43,8 +46,7 @@ class Retransmitter:
         client.ping = functools.partial(self._send_ping, client.ping)
 
     def _send_transfer(self, method: Callable[..., Any], key: Any, *arguments: Any, **keywords: Any) -> Any:
-        # A server without the plugin has the id 0, and would run each copy.
-        if not (server_id := self._get_server_id()):
+        if (server_id := self._get_server_id() or 0) < MIN_SERVER_ID:
             return method(key, *arguments, **keywords)
         with self._lock:
             number = next(self._numbers)

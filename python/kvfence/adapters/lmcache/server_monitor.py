@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from kvfence.adapters.lmcache.queries import SERVER_QUERY_ID, install_query
+from kvfence.adapters.lmcache.retransmission import MIN_SERVER_ID
 
 # A step waits for these. It need not: the worker itself copies the pages, or `pins` keeps them allocated.
 _STEP_METHODS = (
@@ -29,7 +30,7 @@ _HEALTH_POLL_INTERVAL_SECONDS = 0.05
 @functools.cache
 def install_server_id() -> int:
     """The server's part: it lets a worker tell a restart from a pause. Return the id."""
-    server_id = 1 + secrets.randbits(48)
+    server_id = MIN_SERVER_ID + secrets.randbits(48)
     install_query(SERVER_QUERY_ID, lambda: server_id)
     return server_id
 
