@@ -20,6 +20,7 @@ from vllm.v1.worker.worker_base import WorkerBase, WorkerWrapperBase
 from kvfence.adapters.status import DISABLED_METRIC
 from kvfence.adapters.vllm import identity
 from kvfence.adapters.vllm.load_record import list_model_configs
+from kvfence.adapters.vllm.options import REFUSED_KEY
 
 PROMPT = create_prompt(1, 2 * BLOCK_TOKENS + 1)
 ALL_TOKENS = 2 * BLOCK_TOKENS
@@ -205,3 +206,20 @@ def test_refused_quantization_of_a_loaded_model_disables_the_cache(create_config
         engine.run_prompt(create_prompt(2, 4))
         assert engine.get_metric(DISABLED_METRIC, "refused_configuration") == 1
         assert engine.run_prompt(PROMPT) == 0
+
+
+@requires_offloading
+def test_front_end_checks_a_child_of_multi_connector(cluster, tenant, model, route):
+    def create_config(sibling_name, **settings):
+        children = [{"kv_connector": sibling_name, "kv_role": "kv_producer"}]
+        children.append(setup.create_transfer(cluster, tenant, route, **settings))
+        transfer = children[1] | {"kv_connector": "MultiConnector", "kv_connector_module_path": None}
+        return setup.create_config(model, transfer | {"kv_connector_extra_config": {"connectors": children}})
+
+    Executor.get_class(create_config("NixlConnector"))
+    with pytest.raises(ValueError, match="another connector in MultiConnector is 'OffloadingConnector'"):
+        Executor.get_class(create_config("OffloadingConnector"))
+    Executor.get_class(config := create_config("OffloadingConnector", serve_if_refused=True))
+    assert config.kv_transfer_config.kv_connector_extra_config["connectors"][1]["kv_connector_extra_config"][
+        REFUSED_KEY
+    ]
