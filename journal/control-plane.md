@@ -16,6 +16,8 @@ before.** A restore that undoes any of its knowledge then ends its epoch, so its
 |---|---|---|
 | A joiner uses no promises for 6 s | An outage 3 s after the first start emptied the cache. Waiting in `Standby` would have delayed every join by 6 s. | The wait also ends once every member has a later heartbeat. That is the condition for `Transit` anyway. |
 | A replaced remover list counts for 6 s | The first partial lists of a ring of four tolerated no lost node: 1 of 4 served, instead of 3 | The same barrier |
+| Draining members are removers | An outage within 6 s after two of six nodes had left ended all four other epochs | They are not, and the barrier retires the old list while they still run |
+| Store errors restart all timers | With a restart of etcd every 100 s, lost records stayed, and a purge never returned | Only a gap restarts the timer of a lost record, which has no later heartbeat |
 | A witness's heartbeat between two of one's own | A delayed transaction could carry the flag into a restored store | Two successive heartbeats of the witness |
 | The ring's largest outage limit | The model found a hidden node whose limit no remaining record had | It is stored, and never decreases |
 | No departures | One paused node beside two planned restarts was lost, and a purge waited 5 minutes | A stopped process counts as a vote, for a deleter without a gap. It is a flag in its tombstone. |

@@ -37,9 +37,11 @@ pub(super) fn find_lowest_progress(members: impl Iterator<Item = (u64, Progress)
     let raised = members.map(|(revision, progress)| Progress {
         ring_read: progress.ring_read.max(revision),
         handed_over: progress.handed_over.max(revision),
+        heartbeat_revision: progress.heartbeat_revision.max(revision),
     });
     raised.reduce(|left, right| Progress {
         ring_read: left.ring_read.min(right.ring_read),
         handed_over: left.handed_over.min(right.handed_over),
+        heartbeat_revision: left.heartbeat_revision.min(right.heartbeat_revision),
     })
 }

@@ -50,11 +50,12 @@ pub(super) struct Removal {
 
 /// The timers of the records whose heartbeats this node reads, and of all lost records.
 ///
-/// A timer never spans an interruption of the store, which could be a restore that has undone later heartbeats.
+/// A member's timer never spans an interruption of the store, which could be a restore that has undone later heartbeats.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Monitor {
     peers: BTreeMap<u64, Peer>,
-    /// A time after each lost record's last heartbeat. Such a record needs no reads, because it has no later one.
+    /// A time after each lost record's last heartbeat. Such a record needs no reads, because it has no later one
+    /// in any history that has this node's heartbeats. Only a gap leaves time for two restores, and restarts these timers.
     lost_since: BTreeMap<u64, Timestamp>,
 }
 
@@ -105,10 +106,14 @@ impl Monitor {
         self.peers.values_mut().for_each(|peer| (peer.revision, peer.previous_revision) = (0, 0));
     }
 
-    /// Gives every record a full timeout again.
+    /// Gives every member a full timeout again.
     pub fn restart_timers(&mut self, now: Timestamp) {
         self.peers.values_mut().for_each(|peer| peer.silent_since = now);
-        self.lost_since.values_mut().for_each(|since| *since = now);
+    }
+
+    /// Restarts the timers of the lost records with the next result.
+    pub fn restart_lost_timers(&mut self) {
+        self.lost_since.clear();
     }
 
     /// Returns the last heartbeat of `incarnation` that this node has read.
@@ -151,7 +156,7 @@ impl Monitor {
         let (incarnation, outage_limit) = (record.registration.incarnation, record.registration.outage_limit);
         let silent_since =
             self.peers.get(&incarnation).filter(|peer| peer.is_current).map(|peer| peer.silent_since);
-        Some(silent_since.or(self.lost_since.get(&incarnation).copied())? + outage_limit)
+        Some(silent_since.into_iter().chain(self.lost_since.get(&incarnation).copied()).min()? + outage_limit)
     }
 
     /// Returns the first time after `now` at which a record of the last result will have been silent for long enough.

@@ -60,6 +60,8 @@ pub(super) struct Registration {
     pub outage_limit: Duration,
     /// Those of the node's secrets, whether or not they are linked to the ring.
     pub fingerprints: Vec<Fingerprint>,
+    /// Whether the process is stopping. Other members then no longer name it as a remover.
+    pub is_draining: bool,
 }
 
 /// A registration that has lost its name.
@@ -87,13 +89,22 @@ pub(super) struct Heartbeat {
     pub write_revision: Option<u64>,
 }
 
-/// Two values of `RingVersion::member_revision`: of one member, or the lowest of all under [`keys::PROGRESS`].
+/// Revisions of one member, or the lowest of all under [`keys::PROGRESS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Progress {
-    /// The ring whose version replies carry.
+    /// The member revision that replies carry.
     pub ring_read: u64,
-    /// The last ring under which all blocks and reservations were handed over.
+    /// The last member revision under which all blocks and reservations were handed over.
     pub handed_over: u64,
+    /// That of the last acknowledged heartbeat.
+    pub heartbeat_revision: u64,
+}
+
+impl Progress {
+    /// Whether a joiner's next step may depend on the difference from `other`.
+    pub fn has_other_rings(&self, other: &Self) -> bool {
+        (self.ring_read, self.handed_over) != (other.ring_read, other.handed_over)
+    }
 }
 
 /// What the nodes of other rings know about a ring. Its oldest members rewrite it with each heartbeat.

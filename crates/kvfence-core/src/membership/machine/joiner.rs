@@ -224,11 +224,10 @@ impl Joiner {
             member_timeout: config.timing.member_timeout,
             outage_limit: config.timing.outage_limit,
             fingerprints: process.fingerprints.clone(),
+            is_draining: false,
         };
-        let heartbeat = Heartbeat {
-            removers: lease.propose_removers(&view.neighbors.successors),
-            ..Heartbeat::default()
-        };
+        let heartbeat =
+            Heartbeat { removers: lease.propose_removers(&view.removers), ..Heartbeat::default() };
         let mut transaction = plan_settings(view, process, incarnation);
         transaction
             .conditions

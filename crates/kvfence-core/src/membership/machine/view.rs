@@ -12,7 +12,7 @@ use crate::membership::records::{Stage, Summary};
 use crate::membership::ring_cache::RingCache;
 use crate::membership::snapshot::Snapshot;
 use crate::membership::store::{Selector, Transaction};
-use crate::ring::Generation;
+use crate::ring::{Generation, Member};
 use crate::time::Timestamp;
 
 /// A write that the last read has made due. It reads nothing, and the next read shows its effect.
@@ -47,6 +47,8 @@ pub(super) struct ViewReads {
 pub(super) struct View {
     pub cache: RingCache,
     pub neighbors: Neighbors,
+    /// The successors that are not stopping. A list thus retires while its removers still give promises.
+    pub removers: Vec<Member>,
     pub monitor: Monitor,
     /// The time from which the node may scan the ring again.
     next_scan_at: Timestamp,
@@ -58,6 +60,7 @@ impl View {
         Self {
             cache,
             neighbors: Neighbors::default(),
+            removers: Vec::new(),
             monitor: Monitor::default(),
             next_scan_at: Timestamp::ZERO,
         }
@@ -149,6 +152,12 @@ impl View {
                 self.next_scan_at = now + process.config.timing.scan_spacing(self.count_members());
             }
             self.neighbors = Neighbors::select(self.cache.get_ring(), &process.config.name);
+            let stays = |member: &&Member| {
+                self.cache
+                    .find_record(member.epoch.incarnation)
+                    .is_some_and(|record| !record.registration.is_draining)
+            };
+            self.removers = self.neighbors.successors.iter().filter(stays).cloned().collect();
             let limit = self.cache.get_settings().longest_outage_limit;
             process.longest_outage_limit = process.longest_outage_limit.max(limit);
         }

@@ -217,12 +217,39 @@ fn removers_that_have_stopped_count_as_votes() {
     ] {
         let mut cluster = cluster.start(node_count);
         (0..stopped_count).for_each(|index| cluster.access_machine(index).start_leave());
-        cluster.run_for(SECOND * 3);
         cluster.nodes[node_count - 1].is_running = false;
-        cluster.run_for(SECOND * 4);
+        cluster.run_for(SECOND * 7);
         cluster.nodes[..stopped_count].iter_mut().for_each(|node| node.is_running = false);
         cluster.add_nodes(stopped_count);
         cluster.wait_until_active(SECOND * 10);
         assert_eq!(cluster.read_ring().lost_epochs.len(), lost_count);
+    }
+}
+
+#[test]
+fn outage_directly_after_nodes_have_left_ends_no_other_epoch() {
+    for (node_count, stopped_count) in [(2, 1), (3, 1), (6, 2), (12, 6)] {
+        let mut cluster = Cluster::default().start(node_count);
+        (0..stopped_count).for_each(|index| cluster.access_machine(index).start_leave());
+        cluster.wait_until(SECOND * 7, |cluster| {
+            cluster.read_ring().members.len() == node_count - stopped_count
+        });
+        cluster.nodes[..stopped_count].iter_mut().for_each(|node| node.is_running = false);
+        cluster.set_store_reachable(false);
+        cluster.run_for(SECOND * 30);
+        assert_eq!(cluster.list_serving_epochs().len(), node_count - stopped_count);
+    }
+}
+
+#[test]
+fn store_errors_without_a_gap_do_not_restart_the_timer_of_a_lost_node() {
+    let mut cluster = Cluster::default().start(4);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.is_running = false);
+    for expected in [3, 3, 0] {
+        cluster.run_for(SECOND * 103);
+        assert_eq!(cluster.read_ring().lost_epochs.len(), expected);
+        cluster.set_store_reachable(false);
+        cluster.run_for(SECOND * 2);
+        cluster.set_store_reachable(true);
     }
 }

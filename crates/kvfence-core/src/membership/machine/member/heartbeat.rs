@@ -63,14 +63,14 @@ impl Member {
     /// Whether the next heartbeat has something to write that others wait for.
     fn has_news(&self, process: &Process) -> bool {
         let (stored, registration) = (&self.record.heartbeat.value, &self.record.registration.value);
-        let removers = self.view.neighbors.successors.iter().map(|member| member.epoch.incarnation);
+        let removers = self.view.removers.iter().map(|member| member.epoch.incarnation);
         stored.last_purge != self.log.get_last_sequence()
-            || (self.standing.has_transition && stored.progress != self.get_own_progress())
+            || (self.standing.has_transition && stored.progress.has_other_rings(&self.get_own_progress()))
             // An outage can be survived only with the removers that the store has.
             || !removers.eq(stored.removers.iter().copied())
             || registration.state != self.choose_state(process)
             || registration.fingerprints != process.fingerprints
-            || self.find_new_progress().is_some()
+            || self.find_new_progress().is_some_and(|progress| progress.has_other_rings(&self.stored_progress))
     }
 
     fn is_joining(&self, process: &Process) -> bool {
@@ -92,6 +92,7 @@ impl Member {
         Progress {
             ring_read,
             handed_over: if self.standing.is_outnumbered { ring_read } else { self.handed_over_revision },
+            heartbeat_revision: self.heartbeat_revision,
         }
     }
 
@@ -122,7 +123,7 @@ impl Member {
             last_purge,
             progress: self.get_own_progress(),
             is_witness: self.is_witness(now),
-            removers: self.lease.propose_removers(&self.view.neighbors.successors),
+            removers: self.lease.propose_removers(&self.view.removers),
             ..Heartbeat::default()
         };
         writes.push(put_value(self.record.heartbeat.entry.key.clone(), &heartbeat));
@@ -167,6 +168,7 @@ impl Member {
         let registration = Registration {
             state: self.choose_state(process),
             fingerprints: process.fingerprints.clone(),
+            is_draining: process.goal != Goal::Serve,
             ..stored.value.clone()
         };
         if registration == stored.value {
@@ -199,7 +201,9 @@ impl Member {
         let sent_at = self.schedule.sent_at;
         if now >= self.lease.get_gap_time() {
             (self.run, self.final_waits) = (GapFreeRun::new(result.revision, now), FinalWaits::default());
+            self.view.monitor.restart_lost_timers();
         }
+        self.heartbeat_revision = result.revision;
         self.lease.renew_by_heartbeat(sent_at, result.revision, now);
         self.apply_purges(snapshot, process, now)?;
         self.schedule.interval =
@@ -209,7 +213,7 @@ impl Member {
         }
         self.schedule.removal_at = self.view.monitor.find_next_removal_time(&self.view.cache, now);
         self.stored_progress = snapshot.progress;
-        self.lease.confirm_revision(snapshot.progress.ring_read);
+        self.lease.confirm_revision(snapshot.progress.heartbeat_revision);
         let has_all_heartbeats =
             reads.view.heartbeats == HeartbeatSelection::All && self.view.cache.is_current();
         self.computed_progress =

@@ -93,6 +93,8 @@ pub(super) struct Member {
     pub view: View,
     record: OwnRecord,
     last_sequence: u64,
+    /// That of the last acknowledged heartbeat.
+    heartbeat_revision: u64,
     standing: Standing,
     schedule: Schedule,
     lease: LeaseKeeper,
@@ -127,6 +129,7 @@ impl Member {
         let generation = view.get_generation();
         view.cache.require_full_read();
         view.monitor.forget_revisions();
+        view.monitor.restart_lost_timers();
         let record = OwnRecord::find(snapshot, &process.config.name, incarnation)
             .filter(|_| now < lease.get_end_time())?;
         let epoch = Epoch { generation, revision: record.registration.entry.create_revision, incarnation };
@@ -145,6 +148,7 @@ impl Member {
             view,
             record,
             last_sequence: 0,
+            heartbeat_revision: epoch.revision,
             standing: Standing::default(),
             schedule: Schedule {
                 sent_at,
