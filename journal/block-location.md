@@ -37,10 +37,10 @@ The first draft kept one flag for each node, "asked and no failure recorded". Ev
 ## Slow and paused nodes
 
 A client avoids a slow node so that its blocks are recomputed once and stored on a faster target. A member in `Standby` takes no blocks anyway, so it is asked.
-[Two earlier attempts](bug-misses-during-slow-drain.md) at that failed, because gets took the link from the moves and blocks were lost at the drain's timeout.
+[Two earlier attempts](bugs/misses-during-slow-drain.md) at that failed, because gets took the link from the moves and blocks were lost at the drain's timeout.
 The node now refuses gets while its remaining blocks need the link, so only the node, which knows both amounts, decides.
 
-While most nodes stalled, stores got no substitute for 5 s, because that looks like [an overload](bug-overload-collapse.md). The verdict on the cluster stays,
+While most nodes stalled, stores got no substitute for 5 s, because that looks like [an overload](bugs/overload-collapse.md). The verdict on the cluster stays,
 but a substitute is now judged by itself: it gets stores if its last reply, within 5 s, was not delayed. If those stores overload it, its replies are delayed and they stop.
 
 **A wrong guess.** With one of two nodes 100 ms away, the simulated p99 rose, and the new search looked like the cause. It was the substitute's copies to the distant node:

@@ -1,6 +1,6 @@
 # Selecting a certificate by the client's name
 
-A reload guessed which name the clients verify, and had two known issues. A coordinator [accepted a certificate for any name](bug-coordinator-certificate-name.md).
+A reload guessed which name the clients verify, and had two known issues. A coordinator [accepted a certificate for any name](bugs/coordinator-certificate-name.md).
 A node whose clients verify another name than its advertised host accepted a certificate for that host alone, and then refused the original one.
 
 Both looked unfixable: at the reload, a renamed certificate and a wrong one are the same input. That holds only if the server must decide at the reload.

@@ -1,6 +1,6 @@
 # The checks after the last fixes
 
-They ran on release builds of f7f34cb, on one busy machine. Two changes of the product came later: [the LMCache connector's shutdown](bug-lmcache-release-at-shutdown.md), which the engine scripts had, and [the growth lock's timeout](bug-growth-lock-wait-restarted.md).
+They ran on release builds of f7f34cb, on one busy machine. Two changes of the product came later: [the LMCache connector's shutdown](bugs/lmcache-release-at-shutdown.md), which the engine scripts had, and [the growth lock's timeout](bugs/growth-lock-wait-restarted.md).
 Independent testers (models) wrote the recorder, the checker and the scripts.
 
 ## Recorded load
@@ -17,7 +17,7 @@ The checker had detected all 28 planted violations in an earlier record. No hit 
 The rule allows 10 s. It was left unchanged, and the run was not repeated.
 
 **The passes do not show that no block misses.** Runs on earlier commits had `not_found` for confirmed blocks, two of five even after the last fix of the router. The open causes are
-[a stale ring](bug-miss-on-stale-ring.md), [deferred copies](bug-copies-deferred-by-later-stores.md) and [new clients](bug-new-client-misses-deferred-copies.md). One such miss, of a new client 3 s after its owner's rejoin, is unexplained.
+[a stale ring](bugs/miss-on-stale-ring.md), [deferred copies](bugs/copies-deferred-by-later-stores.md) and [new clients](bugs/new-client-misses-deferred-copies.md). One such miss, of a new client 3 s after its owner's rejoin, is unexplained.
 
 **Limits of the checker.** It permits another client's miss during 2 s of a ring's propagation, and before a substitute's copy. The rule on losses is weak under overlapping crashes,
 and off with full memory, as in the soak. It does not cover the user's peak load, the limits on frames and queues, the order of eviction, etcd users, proxies and compaction,
@@ -33,4 +33,4 @@ the overload rules, streams, version mismatches, frozen clocks or added delay.
 | 6 with a real vLLM server on the CPU | All passed after the change of the page check, before the later fixes. |
 | Upgrades under load from a434820 and b38aafd, with a purge | Both passed. |
 
-One script found [a regression](bug-run-length-change-reset-ages.md) that no test had shown.
+One script found [a regression](bugs/run-length-change-reset-ages.md) that no test had shown.

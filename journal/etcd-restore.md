@@ -1,3 +1,5 @@
+Replaced by [the control plane](control-plane.md). The code that this entry describes is in 78f19f5.
+
 # A restore of etcd that no node can detect
 
 ## Problem

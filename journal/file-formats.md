@@ -1,7 +1,7 @@
 # Files that mark their own end
 
 A prefix of a valid secret or configuration file was another valid file. Three mechanisms guessed whether a file was complete from the way in which it had
-been written: inode identity, inotify and read leases ([first design](changing-files.md), [its bugs](bug-recreated-files.md)). Five known issues remained, one of them
+been written: inode identity, inotify and read leases ([first design](changing-files.md), [its bugs](bugs/recreated-files.md)). Five known issues remained, one of them
 caused by the lease, and the lease did not work under the shipped unit or the chart.
 
 | Option | Verdict |

@@ -63,11 +63,11 @@ older one. With splits disabled for such tenants, three runs had none. That was 
 **Moves in flight do not count against gets.** A substitute's moves to a target with a round trip of 100 ms held the link's window. In the simulation's test of a slow node, settled restore p99 on four seeds
 was 136, 140, 176 and 218 ms with that, and 93, 102, 145 and 130 ms without it.
 
-**A drain that is short of time refuses reads.** Reads have priority over moves, and [took the link from a slow drain](bug-misses-during-slow-drain.md). The node now refuses them while its
+**A drain that is short of time refuses reads.** Reads have priority over moves, and [took the link from a slow drain](bugs/misses-during-slow-drain.md). The node now refuses them while its
 remaining blocks need more than half of the link's measured rate to move within 80% of the timeout. Only a unit test covers this rule here.
 
 **A receipt says that a block is purged.** The grace period had also let a draining node apply a purge before it counted its lost blocks. Removing it brought
-[that false warning](bug-drain-logs-purged-blocks-as-lost.md) back, until the receipt named the cause.
+[that false warning](bugs/drain-logs-purged-blocks-as-lost.md) back, until the receipt named the cause.
 
 ## Evidence
 

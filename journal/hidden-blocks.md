@@ -26,4 +26,4 @@ These were reasoned through, and only the last was built.
 A store can still hide blocks if it writes a lost or childless parent's continuation and stops inside the run, while an earlier copy of that continuation is on another node.
 The next store of the prompt repairs that, so it costs one recomputation. An engine stores to the end of its prompt, and meets this only if such a store is cut short.
 
-That was wrong: some prompts were never repaired. [The first option was built later.](bug-hidden-continuations.md)
+That was wrong: some prompts were never repaired. [The first option was built later.](bugs/hidden-continuations.md)

@@ -1,3 +1,5 @@
+Replaced by [the control plane](control-plane.md), except for heartbeats and votes. The code that this entry describes is in 78f19f5.
+
 # Membership: conditional writes instead of etcd leases
 
 ## Problem

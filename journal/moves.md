@@ -143,7 +143,7 @@ Between virtual machines whose tunnel gave a client 390 MB/s, it reached 190 MB/
 - **A cold start of 480 nodes opened a connection between every two of them,** because each joiner asked every member. A slow
   proxy before 30 of the nodes ran out of its 20,000 descriptors: pulls timed out and were repeated every second. A joiner now asks
   8 members, and the rest once one has a block for it, and the pause between attempts doubles. Members announce their blocks in
-  any case, but a sample without blocks makes the joiner [ready early](bug-ready-before-fill.md).
+  any case, but a sample without blocks makes the joiner [ready early](bugs/ready-before-fill.md).
 
 ## Limits
 

@@ -1,3 +1,5 @@
+Replaced by [the control plane](control-plane.md). The code that this entry describes is in 78f19f5.
+
 # A default that serves through an etcd outage
 
 The default has changed since: see [outage-measurements.md](outage-measurements.md).

@@ -1,6 +1,6 @@
 # A bound on the loaded weights excludes a hidden overflow
 
-**Problem.** [The check of written pages](bug-bfloat16-overflow.md) cannot see an overflow in MLA or Mamba layers, has no hook in SGLang, and comes too late for
+**Problem.** [The check of written pages](bugs/bfloat16-overflow.md) cannot see an overflow in MLA or Mamba layers, has no hook in SGLang, and comes too late for
 LMCache with several ranks. It also waits for the device in each prefill. An earlier attempt had rejected a limit on the weights, because factors multiply.
 
 **Decision.** The factors multiply only between two normalizations. With `X` the L2 norm of a normalization's output and `G` the layer's largest Frobenius norm,

@@ -1,6 +1,6 @@
 # What another thread may do during a transformers prefill
 
-**Problem.** [A private copy of the modules](bug-transformers-concurrent-change.md) left two cases of a change that another thread makes and reverts within one `prefill`.
+**Problem.** [A private copy of the modules](bugs/transformers-concurrent-change.md) left two cases of a change that another thread makes and reverts within one `prefill`.
 
 **A custom or compiled model** cannot be copied. It now stores only with `exclusive_use`. Refusing it would also lose its loads, which no such change affects.
 

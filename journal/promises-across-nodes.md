@@ -1,3 +1,5 @@
+The exchange of ages is replaced by [the writer's inquiry](block-location.md#maximum-age). Its code is in 78f19f5.
+
 # Purge and maximum age when a key is on several nodes
 
 ## Problem
@@ -23,7 +25,7 @@ A node tells a writer how long ago the last purge was, and the writer gives up i
 
 In a cluster that has purged, a call that began before a node's epoch stores nothing on that node. The bound for an empty log assumes
 that the member timeout was not raised together with a restore of etcd; after a wipe, the quarantine covers that too.
-[bug-limits-of-fencing.md](bug-limits-of-fencing.md) later removed that assumption.
+[bugs/limits-of-fencing.md](bugs/limits-of-fencing.md) later removed that assumption.
 
 ## The age of a duplicate
 
@@ -49,7 +51,7 @@ Three races needed their own rule:
 - The asking node has not yet read the ring with the holder. A new peer is therefore asked about the keys of the last 30 s.
 - The block moves between the two answers. The sender therefore keeps its copy for 2 s after the move.
 
-A duplicate [expires with its original](bug-moves-inflate-ages.md). [Moves and changed limits](bug-duplicate-age.md) have their own exchange of ages.
+A duplicate [expires with its original](bugs/moves-inflate-ages.md). [Moves and changed limits](bugs/duplicate-age.md) have their own exchange of ages.
 
 ## Order of expiry
 

@@ -1,6 +1,6 @@
 # Unfinished writes at a tenant's quota
 
-A tenant whose unfinished writes hold its whole quota has no block to evict, and its next write is refused. [The bug's entry](bug-unfinished-writes-fill-quota.md) has five attempts at a fix.
+A tenant whose unfinished writes hold its whole quota has no block to evict, and its next write is refused. [The bug's entry](bugs/unfinished-writes-fill-quota.md) has five attempts at a fix.
 None exists, if a quota is a limit on memory and a live writer keeps its reservation.
 
 The quota is one block. Writer 1 has reserved a block and sent all but its last byte. Writer 2 then stores another key, with a deadline that ends before writer 1's timeout.

@@ -8,35 +8,35 @@ The [README](../README.md#known-issues) says what is still open of a row that ha
 
 | Journal | Manual | Subject and entry |
 |---|---|---|
-| W1, W10, W11, W13 | B11, B12 | [Hits after a wipe, a restore or a frozen clock](bug-limits-of-fencing.md) |
-| W2, S2 | B2 | [Incomplete files](bug-recreated-files.md) |
-| W3 | B1 | [The age of a duplicate](bug-duplicate-age.md) |
-| W4 | B3 | [NaN in a reused page](bug-reused-page-nan.md) |
-| W5 | | [One activation scale for a batch](bug-batch-activation-scale.md); no real FP8 engine has run |
-| W6 | B5 | [Writes to weights outside the sample](bug-uncounted-weight-writes.md) |
-| W7 | B6 | [Model files that change during the start](bug-files-replaced-during-start.md) |
-| W8 | B4 | [A replaced LoRA adapter](bug-replaced-lora-adapter.md) |
-| W12 | B10 | [A write that escapes a purge after a restore with a raised member timeout](bug-limits-of-fencing.md) |
-| S3 | | [A note in the secret file](bug-note-beside-passphrase.md) |
-| S4, S9 | B14, C8 | [Exposed tenant names, and the unit's copy of the secret](bug-shipped-deployment.md) |
-| S5 | C6 | [One tenant takes all reservations](bug-tenant-reservations.md). Exhausted connections are a stated exception. |
-| L1 to L4 | A8, A9 | [Late calls with busy CPUs or a new huge-page buffer](bug-late-calls.md) |
-| L5 | | [A quadratic scan of rejected blocks](bug-quadratic-client-scans.md) |
-| L6 | C3 | [Pages after the death of an LMCache server](bug-lmcache-lost-pages.md) |
-| C1 | A1 | [Collapse under overload](bug-overload-collapse.md) |
-| C2 to C4 | A2, A4, A5 | [Recovery with full CPUs](bug-recovery-with-full-cpus.md) |
-| C5 | A3 | [No substitute for a node without a lease](bug-no-substitute-without-lease.md) |
-| C6 | A6, A10 | [Healthy nodes count as stalled](bug-limits-of-failover.md) |
-| C7 | A15 | [A store hides readable blocks](bug-hidden-continuations.md) |
-| C8 | A13, D2 | [Blocks are dropped after an outage of etcd](bug-etcd-timeout-as-restore.md) |
-| O1 | A20 | [A drain loses blocks](bug-abandoned-moves.md) |
-| O4 | B9 | [A purge runs twice](bug-purge-runs-twice.md) |
-| O5 | C5 | [A vanished client's connection](bug-vanished-client.md) |
-| O7 | D1 | [The host cache grows without its lock](bug-host-cache-size.md) |
+| W1, W10, W11, W13 | B11, B12 | [Hits after a wipe, a restore or a frozen clock](bugs/limits-of-fencing.md) |
+| W2, S2 | B2 | [Incomplete files](bugs/recreated-files.md) |
+| W3 | B1 | [The age of a duplicate](bugs/duplicate-age.md) |
+| W4 | B3 | [NaN in a reused page](bugs/reused-page-nan.md) |
+| W5 | | [One activation scale for a batch](bugs/batch-activation-scale.md); no real FP8 engine has run |
+| W6 | B5 | [Writes to weights outside the sample](bugs/uncounted-weight-writes.md) |
+| W7 | B6 | [Model files that change during the start](bugs/files-replaced-during-start.md) |
+| W8 | B4 | [A replaced LoRA adapter](bugs/replaced-lora-adapter.md) |
+| W12 | B10 | [A write that escapes a purge after a restore with a raised member timeout](bugs/limits-of-fencing.md) |
+| S3 | | [A note in the secret file](bugs/note-beside-passphrase.md) |
+| S4, S9 | B14, C8 | [Exposed tenant names, and the unit's copy of the secret](bugs/shipped-deployment.md) |
+| S5 | C6 | [One tenant takes all reservations](bugs/tenant-reservations.md). Exhausted connections are a stated exception. |
+| L1 to L4 | A8, A9 | [Late calls with busy CPUs or a new huge-page buffer](bugs/late-calls.md) |
+| L5 | | [A quadratic scan of rejected blocks](bugs/quadratic-client-scans.md) |
+| L6 | C3 | [Pages after the death of an LMCache server](bugs/lmcache-lost-pages.md) |
+| C1 | A1 | [Collapse under overload](bugs/overload-collapse.md) |
+| C2 to C4 | A2, A4, A5 | [Recovery with full CPUs](bugs/recovery-with-full-cpus.md) |
+| C5 | A3 | [No substitute for a node without a lease](bugs/no-substitute-without-lease.md) |
+| C6 | A6, A10 | [Healthy nodes count as stalled](bugs/limits-of-failover.md) |
+| C7 | A15 | [A store hides readable blocks](bugs/hidden-continuations.md) |
+| C8 | A13, D2 | [Blocks are dropped after an outage of etcd](bugs/etcd-timeout-as-restore.md) |
+| O1 | A20 | [A drain loses blocks](bugs/abandoned-moves.md) |
+| O4 | B9 | [A purge runs twice](bugs/purge-runs-twice.md) |
+| O5 | C5 | [A vanished client's connection](bugs/vanished-client.md) |
+| O7 | D1 | [The host cache grows without its lock](bugs/host-cache-size.md) |
 | O11 | | Moved blocks counted twice in a metric; fixed |
-| U1 | A7 | [The fallback to a previous owner](bug-fallback-in-large-resize.md) |
-| | A22 | [A load without one deadline](bug-window-load-timeouts.md). A stream's timeout still pauses while all slots wait for the caller, as the manual states. |
-| | C4 | [A stopped reader keeps blocks allocated](bug-stopped-reader-pages.md) |
+| U1 | A7 | [The fallback to a previous owner](bugs/fallback-in-large-resize.md) |
+| | A22 | [A load without one deadline](bugs/window-load-timeouts.md). A stream's timeout still pauses while all slots wait for the caller, as the manual states. |
+| | C4 | [A stopped reader keeps blocks allocated](bugs/stopped-reader-pages.md) |
 
 ## Other rows
 
@@ -76,23 +76,23 @@ The [README](../README.md#known-issues) says what is still open of a row that ha
 
 | Area | Leads with a bug entry |
 |---|---|
-| Adapters | [A forced clear during a load](bug-lmcache-forced-clear.md); [the model's path in LMCache's keys, SGLang's releases, split GGUF files](bug-identity-omissions.md); [a producer loads](bug-lmcache-producer-loads.md); [function attributes](bug-transformers-callable-state.md) |
-| vLLM | [The reference of `check-engine`](bug-check-engine-reference.md); [serial timeouts](bug-window-load-timeouts.md); [a window's first page](bug-window-page-not-stored.md); [`max_offload_tokens` of 0](bug-offload-limit.md) |
-| Client | [A panic in a connection's task](bug-connection-task-panic.md); [concurrent `close()`, jitter after a fork, argument errors](bug-python-api-edges.md); [the host cache's tenants and thread](bug-host-cache-start-state.md); [the log thread](bug-callbacks-at-thread-limit.md); [chains of 2^20 blocks](bug-late-calls.md) |
-| Cluster | [A restart after a crash](bug-no-substitute-without-lease.md); [shortened chains](bug-hidden-continuations.md); [a failed member reported as `not_found`](bug-scan-hides-failures.md); [a start during a join](bug-client-starts-during-join.md); [ages of duplicates](bug-duplicate-age.md) and [of reservations](bug-stream-max-age.md); [trial reads from the host cache](bug-breaker-never-closes.md) |
-| Moves | [SIGTERM during a fill](bug-drain-after-join.md); [a substitute's list, a joiner that drains, a put on the receiver, a drain without a lease, the connection limit](bug-abandoned-moves.md); [a purge's count](bug-purge-counts-copies.md) and [its failover](bug-purge-runs-twice.md) |
-| etcd | [Transactions abandoned after 1 s](bug-slow-etcd-leader.md); [the cluster id](bug-second-etcd-as-proof.md); [an outdated token, authentication on a stalled follower](bug-etcd-refused-token.md); [one name for all members](bug-etcd-timeout-as-restore.md) |
-| Node | [A cgroup's available memory](bug-cgroup-available-memory.md); [two client hosts](bug-unequal-link-share.md); [stalls during growth](bug-purge-stalls-node.md); [a low estimate after writes](bug-writes-throttle-reads.md); [TLS 1.2](bug-invalid-certificate.md) |
-| Operator | [A second `--config`](bug-purge-repeated-flag.md); [names with a comma](bug-ignored-max-ages.md); [the unit's etcd password](bug-shipped-deployment.md) |
+| Adapters | [A forced clear during a load](bugs/lmcache-forced-clear.md); [the model's path in LMCache's keys, SGLang's releases, split GGUF files](bugs/identity-omissions.md); [a producer loads](bugs/lmcache-producer-loads.md); [function attributes](bugs/transformers-callable-state.md) |
+| vLLM | [The reference of `check-engine`](bugs/check-engine-reference.md); [serial timeouts](bugs/window-load-timeouts.md); [a window's first page](bugs/window-page-not-stored.md); [`max_offload_tokens` of 0](bugs/offload-limit.md) |
+| Client | [A panic in a connection's task](bugs/connection-task-panic.md); [concurrent `close()`, jitter after a fork, argument errors](bugs/python-api-edges.md); [the host cache's tenants and thread](bugs/host-cache-start-state.md); [the log thread](bugs/callbacks-at-thread-limit.md); [chains of 2^20 blocks](bugs/late-calls.md) |
+| Cluster | [A restart after a crash](bugs/no-substitute-without-lease.md); [shortened chains](bugs/hidden-continuations.md); [a failed member reported as `not_found`](bugs/scan-hides-failures.md); [a start during a join](bugs/client-starts-during-join.md); [ages of duplicates](bugs/duplicate-age.md) and [of reservations](bugs/stream-max-age.md); [trial reads from the host cache](bugs/breaker-never-closes.md) |
+| Moves | [SIGTERM during a fill](bugs/drain-after-join.md); [a substitute's list, a joiner that drains, a put on the receiver, a drain without a lease, the connection limit](bugs/abandoned-moves.md); [a purge's count](bugs/purge-counts-copies.md) and [its failover](bugs/purge-runs-twice.md) |
+| etcd | [Transactions abandoned after 1 s](bugs/slow-etcd-leader.md); [the cluster id](bugs/second-etcd-as-proof.md); [an outdated token, authentication on a stalled follower](bugs/etcd-refused-token.md); [one name for all members](bugs/etcd-timeout-as-restore.md) |
+| Node | [A cgroup's available memory](bugs/cgroup-available-memory.md); [two client hosts](bugs/unequal-link-share.md); [stalls during growth](bugs/purge-stalls-node.md); [a low estimate after writes](bugs/writes-throttle-reads.md); [TLS 1.2](bugs/invalid-certificate.md) |
+| Operator | [A second `--config`](bugs/purge-repeated-flag.md); [names with a comma](bugs/ignored-max-ages.md); [the unit's etcd password](bugs/shipped-deployment.md) |
 
 | Other lead | Verdict and reason |
 |---|---|
 | A secret file that is mounted alone misses a rename | No promise: the manual requires a mount of the directory |
-| `save_pretrained` makes the next `prefill` raise `ValueError` | [Reproduced, and fixed](bug-transformers-saved-model.md) |
+| `save_pretrained` makes the next `prefill` raise `ValueError` | [Reproduced, and fixed](bugs/transformers-saved-model.md) |
 | `enable_kv_checksum`, `enable_permute_local_kv` and `mm_tensor_ipc` are not restricted | Not tried; their effect on the state is unknown |
 | A fork into a new PID namespace keeps process id 1 | Not tried; forks are still detected by the process id |
-| An etcd learner's refusal is taken for disabled authentication | Fixed: [a learner is not selected](bug-etcd-learner.md) |
-| The 33rd admin connection aborts the oldest instead of waiting | [Reproduced, and open](bug-admin-connection-closed-early.md) |
+| An etcd learner's refusal is taken for disabled authentication | Fixed: [a learner is not selected](bugs/etcd-learner.md) |
+| The 33rd admin connection aborts the oldest instead of waiting | [Reproduced, and open](bugs/admin-connection-closed-early.md) |
 | `in_progress` keys count against a connection's reservations; pinned victims refuse a write | Not tried; the effect is refused writes |
 | A protected block shields older ones; only 16 versions are compared | Not tried; the effect is the order of eviction |
 | A pod without an address is no target of the PodMonitor | Not tried: it needs Kubernetes |

@@ -1,7 +1,7 @@
 # Which known weaknesses of the tests can hide a broken promise
 
 An independent tester (a model) judged these by reading the code at d7a61d8. Rows and promises have the ids of the review of b38aafd.
-T1, T5, E4 to E6 and E11 have [narrower rules](bug-excusing-checks.md) since, and [another entry](bug-tests-on-busy-machines.md) has the cause of T6.
+T1, T5, E4 to E6 and E11 have [narrower rules](bugs/excusing-checks.md) since, and [another entry](bugs/tests-on-busy-machines.md) has the cause of T6.
 
 | Row | Can hide one? | Which, and why |
 |---|---|---|

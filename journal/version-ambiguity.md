@@ -1,6 +1,6 @@
 # A replaced model version cannot be told from an idle one
 
-Two known issues remained after [three](bug-second-version-evicted.md) [rounds](bug-replaced-version-kept.md) [of fixes](bug-burst-evicts-version.md):
+Two known issues remained after [three](bugs/second-version-evicted.md) [rounds](bugs/replaced-version-kept.md) [of fixes](bugs/burst-evicts-version.md):
 a replaced version is evicted late, and a burst under another version evicts one in regular use. They are the two outcomes of one decision.
 
 ## Proof

@@ -4,7 +4,7 @@
 
 The identity needs a digest of the bytes that the engine loaded. The adapter hashed the model's path after the load, and used metadata as evidence that
 nothing had changed: ctimes of files and directories, inode numbers, sticky bits, the Hub's `refs`, and the start time of the process. That design had
-[three wrong hits](bug-files-replaced-during-start.md), and stopped engines for [a remount](bug-remount-stops-start.md), [a Hub download](bug-hub-blob-metadata.md),
+[three wrong hits](bugs/files-replaced-during-start.md), and stopped engines for [a remount](bugs/remount-stops-start.md), [a Hub download](bugs/hub-blob-metadata.md),
 a `chmod` and a marker file. Two volumes with equal metadata still gave a wrong hit. Each fix made one of the two kinds more likely, because a path
 cannot say what was read through it.
 

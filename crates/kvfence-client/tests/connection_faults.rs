@@ -1,6 +1,6 @@
 //! A healthy node behind slow or dropped connections, on a virtual clock.
 //!
-//! Each expected failure first checks a control, whose failure has another message. See `journal/bug-limits-of-failover.md`.
+//! Each expected failure first checks a control, whose failure has another message. See `journal/bugs/limits-of-failover.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -35,7 +35,7 @@ extern "C" fn delay_first_write(_: libc::c_int) {
     set_buffer_protection(libc::PROT_READ | libc::PROT_WRITE);
 }
 
-/// A known issue. See `journal/bug-late-calls.md`.
+/// A known issue. See `journal/bugs/late-calls.md`.
 #[test]
 #[should_panic(expected = "the restore is late")]
 fn restore_meets_its_deadline_while_another_thread_is_stopped_in_a_copy() {

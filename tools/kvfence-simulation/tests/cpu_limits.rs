@@ -1,4 +1,4 @@
-//! Recovery of nodes that take CPU time, on the virtual clock. See `journal/bug-recovery-with-full-cpus.md`.
+//! Recovery of nodes that take CPU time, on the virtual clock. See `journal/bugs/recovery-with-full-cpus.md`.
 
 use std::ops::Range;
 use std::time::Duration;

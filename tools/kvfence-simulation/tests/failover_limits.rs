@@ -1,6 +1,6 @@
 //! The client's detection of stalled, slow and overloaded nodes, with expected failures.
 //!
-//! Each test first checks a control, whose failure has another message. See `journal/bug-limits-of-failover.md`.
+//! Each test first checks a control, whose failure has another message. See `journal/bugs/limits-of-failover.md`.
 
 mod support;
 

@@ -96,7 +96,7 @@ fn process_that_directly_follows_another_starts_no_grace_period() {
     assert_eq!(table.sweep(true, &mut Margin::default()), 0);
 }
 
-/// See `journal/bug-host-cache-size.md`.
+/// See `journal/bugs/host-cache-size.md`.
 #[test]
 #[should_panic(expected = "known issue")]
 fn process_that_resumes_after_its_measurement_does_not_exceed_the_capacity() {

@@ -1,4 +1,4 @@
-//! Tells an overload of the cluster from a fault of single nodes. See `journal/bug-overload-collapse.md`.
+//! Tells an overload of the cluster from a fault of single nodes. See `journal/bugs/overload-collapse.md`.
 //!
 //! Nodes that lack CPU time look silent, and their rejections come too late. Retries, stores on substitutes and pings
 //! then have no healthy node to go to, and would by themselves keep the nodes silent.

@@ -1,17 +1,0 @@
-# Slow recovery when many nodes resume with full CPUs
-
-Found in [earlier measurements](client-restarts.md). **Open;** no further fix was tried.
-
-**Symptom.** 120 nodes ran on 2 cores and 160 clients on 2 others, and 24 nodes paused for 12 s. Each row is one run of `tools/measurements/measure_restart.py`
-with `--nodes 120 --memory 24MiB --clients 160 --seconds 60 --paused-nodes 24`. Neither had a late call or a wrong hit.
-
-| `--rate` | Hit rate before | In each 3 s after the nodes resumed |
-|---|---|---|
-| 9,000 | 0.86 | 0.64, 0.73, 0.81, 0.79, 0.82, 0.79 |
-| 30,000 | 0.86 | 0.43, 0.54, 0.51, 0.46, 0.69, 0.83 |
-
-**Cause.** Not isolated. The resumed nodes rejoin empty, and handshakes, moves and the stores of the lost blocks then compete with reads for the CPU.
-
-**Test.** `nodes_that_carried_their_load_recover_from_a_pause_like_nodes_with_idle_cpus` in the simulation is the expected failure. Its nodes pay CPU time for each handshake,
-frame and block, and run the product's shedding. The costs are not measured: they are chosen so that 12 nodes just carry their load. From 2 to 22 s after three nodes resume,
-the hit rate is 0.77, against 0.82 with the same lost blocks and no CPU costs. Clients and membership messages still take no CPU time.
