@@ -132,7 +132,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Moves were abandoned](bugs/abandoned-moves.md)
 - [The 33rd admin connection closes the oldest one](bugs/admin-connection-closed-early.md)
 - [Queued age reports were dropped when their receiver began to drain](bugs/age-reports-dropped-at-drain.md)
-- [Young blocks expire early after millions of moves (open)](bugs/age-sketch-expires-young-blocks.md)
+- [Young blocks expire early after millions of moves](bugs/age-sketch-expires-young-blocks.md)
 - [Two Python arguments raised undocumented exceptions](bugs/argument-exception-types.md)
 - [A background store escaped a purge](bugs/background-store-after-purge.md)
 - [Dropping a client cancelled its background stores](bugs/background-store-of-dropped-client.md)
@@ -238,7 +238,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A node committed moved blocks after its wall clock had ended its lease](bugs/move-after-wall-clock-limit.md)
 - [A block moved after the end of its sender's lease](bugs/move-checker-ignores-drift.md)
 - [A block that moved between its probe and its get was `not_found`](bugs/moved-between-probe-and-get.md)
-- [Resizes lose blocks after a change of the run length (open)](bugs/moves-after-run-length-change.md)
+- [Resizes lose blocks after a change of the run length](bugs/moves-after-run-length-change.md)
 - [A drain lost its blocks beside stalled writes](bugs/moves-beside-unfinished-writes.md)
 - [Moves made blocks expire early](bugs/moves-inflate-ages.md)
 - [`MultiConnector` ends the server, or fails requests](bugs/multi-connector.md)
@@ -259,7 +259,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A delayed probe expires a block that was stored again](bugs/probe-expires-rewritten-block.md)
 - [A proxy that checks `/health` closed the standby connections](bugs/proxy-health-check.md)
 - [A purge counted moved blocks twice](bugs/purge-counts-copies.md)
-- [A purge counts a block on its owner and on its substitute (open)](bugs/purge-counts-substitute-after-drain.md)
+- [A purge counts a block on its owner and on its substitute](bugs/purge-counts-substitute-after-drain.md)
 - [Restarted nodes refused current state for a former member's purge delay](bugs/purge-delay-never-expires.md)
 - [A running purge delayed a node's exit](bugs/purge-delays-stop.md)
 - [A purge failed during a rolling upgrade](bugs/purge-fails-in-upgrade.md)

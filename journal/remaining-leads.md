@@ -2,7 +2,7 @@
 
 The review of b38aafd listed what the journal and the manual left open, and its testers (models) listed leads. Both lists of rows have ids that begin with C,
 so the tables keep them in separate columns. [Another entry](test-weaknesses.md) has the rows on tests (T1 to T10, E1 to E16).
-The [README](../README.md#known-issues) says what is still open of a row that has a bug entry.
+[Known issues](../docs/known-issues.md) says what is still open of a row that has a bug entry.
 
 ## Rows that broke a promise
 
