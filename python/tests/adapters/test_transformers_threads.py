@@ -20,6 +20,10 @@ from kvfence.adapters import transformers as adapter
 TIMEOUT_SECONDS = 120
 
 
+class WrongHitError(AssertionError):
+    """The restored state differs from the state that the unchanged model computes."""
+
+
 def create_dropout_model():
     return create_model(attention_dropout=0.5)
 
@@ -54,7 +58,8 @@ def check_concurrent_change(client, tenant, create_context, create_subject=creat
     assert writer.store(prefill) == 4
     restored = reader.prefill(TOKENS)
     assert restored.restored_blocks == 4
-    assert torch.equal(restored.logits, expected)
+    if not torch.equal(restored.logits, expected):
+        raise WrongHitError("the logits of the hit differ from those of the unchanged model")
     assert torch.equal(prefill.logits, expected)
 
 
@@ -195,9 +200,15 @@ def select_math_attention(_model):
     return torch.nn.attention.sdpa_kernel(torch.nn.attention.SDPBackend.MATH)
 
 
+@pytest.mark.xfail(strict=True, raises=WrongHitError, reason="the copy shares tensors, classes and flags")
+@pytest.mark.parametrize("create_context", [write_weight_data, patch_class, select_math_attention])
+def test_reverted_change_of_shared_state_does_not_affect_the_state(client, tenant, create_context):
+    check_concurrent_change(client, tenant, create_context)
+
+
 @pytest.mark.parametrize("create_context", [write_weight_data, patch_class, select_math_attention])
 def test_change_of_shared_state_that_outlasts_the_forward_passes_is_refused(client, tenant, create_context):
-    """`prefill` forbids these changes, because no check detects one that is reverted before it."""
+    """`prefill` forbids these changes, because its check misses one that is reverted before it."""
     model = create_model()
     cache = create_cache(client, tenant, model)
     run_model = cache._run_model

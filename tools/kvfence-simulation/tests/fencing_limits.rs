@@ -1,4 +1,5 @@
-//! What still holds outside the assumptions of fencing. `journal/control-plane.md` proves that no more can.
+//! What still holds outside the assumptions of fencing, and expected failures for what could hold too.
+//! `journal/control-plane.md` and `journal/redesign-review.md` have the arguments.
 
 mod support;
 
@@ -6,8 +7,8 @@ use std::time::Duration;
 
 use kvfence_client::{Identity, Operation};
 use kvfence_core::membership::DEFAULT_OUTAGE_LIMIT;
-use kvfence_simulation::{Fault, STORE_HOST, Settings, Workload};
-use support::{Cluster, HOUR, SECOND, create_etcd_settings, create_strict_settings};
+use kvfence_simulation::{Fault, STORE_HOST, Settings, Violation, Workload};
+use support::{Cluster, HOUR, SECOND, create_etcd_settings, create_strict_settings, start_clusters_with};
 
 #[test]
 fn nodes_that_do_not_see_a_wipe_stop_at_their_outage_limit() {
@@ -43,8 +44,30 @@ fn node_that_joined_after_a_restored_snapshot_stops_at_its_next_heartbeat_or_wit
 #[test]
 fn running_client_gets_no_purged_block_from_a_node_whose_clock_was_frozen() {
     assert_eq!(count_runs_with_purged_hits(true), 0);
-    // This shows that the runs depend on the other nodes.
-    assert!(count_runs_with_purged_hits(false) > 0);
+}
+
+/// The client's clock has advanced by the whole freeze, and the node's has not.
+#[test]
+#[should_panic(expected = "known issue")]
+fn running_client_that_reaches_only_a_frozen_node_gets_no_purged_block() {
+    assert_eq!(count_runs_with_purged_hits(false), 0, "known issue: a purged block is a hit");
+}
+
+/// The first node is silent for 3 s, and a revert undoes its next heartbeat before any other node has read it.
+#[test]
+#[should_panic(expected = "known issue")]
+fn revert_of_one_heartbeat_removes_no_node_during_its_lease() {
+    for mut cluster in start_clusters_with(&[4], create_strict_settings) {
+        let (host, others) = (cluster.hosts[0], cluster.hosts[1..].to_vec());
+        cluster.apply_fault(Fault::Pause(host, SECOND * 3), SECOND * 5 / 2);
+        others.into_iter().for_each(|other| cluster.world.inject_fault(Fault::Pause(other, SECOND)));
+        cluster.world.run_for(SECOND / 10);
+        cluster.apply_fault(Fault::SaveSnapshot, SECOND / 2);
+        cluster.world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], HOUR));
+        cluster.apply_fault(Fault::RevertStore, SECOND * 10);
+        let is_violated = cluster.world.get_violations().contains(&Violation::LeaseAfterRemoval);
+        assert!(!is_violated, "known issue: a removed node has a lease");
+    }
 }
 
 /// Freezes each node in turn during a purge. The client is idle meanwhile, and the node resumes without the store.

@@ -238,17 +238,32 @@ fn state_that_is_older_than_its_client_and_a_node_is_accepted() {
     }
 }
 
-/// The nodes have the inputs of [`state_from_before_a_purge_that_a_restore_lost_is_refused`].
-#[test]
-fn state_from_before_a_start_without_a_surviving_node_is_refused() {
-    let mut writer = Writer::start(0);
+/// Stops all nodes and starts new ones. Returns the confirmed blocks of state from before that.
+fn store_after_start_without_a_surviving_node(settings: Settings) -> usize {
+    let mut writer = Writer::start_with(0, settings);
     let state_time = writer.read_clock();
     for host in writer.cluster.hosts.clone() {
         writer.cluster.world.inject_fault(Fault::Leave(host));
     }
     writer.cluster.world.run_for(SETTLING_TIME);
     writer.restart_nodes_in_turn();
-    assert_eq!([state_time, writer.read_clock()].map(|time| writer.store_prompt(time)), [0, BLOCK_COUNT]);
+    let block_count = writer.store_prompt(state_time);
+    assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT);
+    block_count
+}
+
+/// The nodes have the inputs of [`state_from_before_a_purge_that_a_restore_lost_is_refused`].
+#[test]
+fn state_from_before_a_start_without_a_surviving_node_is_refused() {
+    assert_eq!(store_after_start_without_a_surviving_node(create_etcd_settings(3)), 0);
+}
+
+/// A coordinator cannot be restored, so it has every purge of its generation.
+#[test]
+#[should_panic(expected = "known issue")]
+fn state_from_before_a_restart_of_all_nodes_of_a_new_coordinator_is_accepted() {
+    let block_count = store_after_start_without_a_surviving_node(Settings::new(3));
+    assert_eq!(block_count, BLOCK_COUNT, "known issue: the state is refused");
 }
 
 #[test]

@@ -173,6 +173,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn purges_of_other_tenants_never_count_as_the_last_one() {
+        let history = create_history(&[("other", 1, 30); MAX_RETAINED_PURGE_COUNT + 1]);
+        let namespace = Namespace { tenant: "acme".into(), model_version: "v1".into(), block_bytes: 1 };
+        let age = history.describe_last_purge(&namespace, Timestamp::ZERO + SECOND * 40).age;
+        assert_eq!(age, SECOND * 40, "known issue: earlier state is refused");
+    }
+
+    #[test]
     fn joiner_inherits_the_ages_of_only_those_purges_that_a_peer_of_its_history_has() {
         let peer = create_history(&[("a", 1, 30), ("b", 2, 30), ("c", 3, 70)])
             .describe_completions(Timestamp::ZERO + SECOND * 100);

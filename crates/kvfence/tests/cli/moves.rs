@@ -161,21 +161,7 @@ fn joiner_is_not_ready_while_a_member_has_not_handed_over() {
     assert!(fetch_metric(&address, "kvfence_blocks").unwrap() > 0.0);
 }
 
-/// A known issue: no other member can check the address.
-#[test]
-#[should_panic(expected = "the node is ready")]
-fn only_member_with_a_wrong_advertised_address_is_not_ready() {
-    let (mut cluster, listener) = (start_cluster(0), TcpListener::bind("127.0.0.1:0").unwrap());
-    let mut spec = cluster.create_node_spec(0).unwrap();
-    spec.arguments.push(format!("--advertise={}", listener.local_addr().unwrap()));
-    cluster.add_nodes(vec![spec]).unwrap();
-    let deadline = Instant::now() + TIMEOUT;
-    while Instant::now() < deadline {
-        assert!(fetch_page(&cluster.nodes[0].admin_address, "/readyz").is_err(), "the node is ready");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
-
+/// An only member cannot check its address, and is ready. `journal/handover.md` has the proof.
 #[test]
 fn first_node_that_no_member_reaches_is_not_ready_beside_several_members() {
     let (mut cluster, listener) = (start_cluster(0), TcpListener::bind("127.0.0.1:0").unwrap());

@@ -26,6 +26,18 @@ fn tenant_with_many_connections_does_not_take_all_reservations() {
     assert_eq!(granted_count, 3);
 }
 
+/// The first write has sent no byte, so it needs no memory yet.
+#[test]
+#[should_panic(expected = "known issue")]
+fn write_succeeds_while_reservations_without_data_fill_the_quota() {
+    let cluster = start_cluster_with_flags(1, "--tenant-quota acme=4KiB");
+    let mut connection = NodeConnection::open(&cluster.nodes[0].address);
+    let batches = [0, 1].map(|key| connection.create_batch(BlockKey([key; 32])));
+    let [first, second] = batches.map(|batch| connection.reserve_blocks(batch));
+    assert!(matches!(first, ReserveOutcome::Granted(_)), "{first:?}");
+    assert!(matches!(second, ReserveOutcome::Granted(_)), "known issue: {second:?}");
+}
+
 /// The node cannot know whether an unfinished write will finish. `journal/quota-and-unfinished-writes.md` has the proof.
 #[test]
 fn write_is_refused_only_for_as_long_as_unfinished_writes_fill_the_quota() {

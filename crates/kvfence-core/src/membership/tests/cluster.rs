@@ -23,6 +23,8 @@ pub struct Node {
     pub machine: Machine,
     pub is_running: bool,
     pub reaches_store: bool,
+    /// A store that the node uses instead of the cluster's.
+    pub second_store: Option<MemoryStore>,
     /// Whether peer calls to the node arrive.
     pub is_reachable: bool,
     /// Whether the node hands its blocks over as soon as it has a ring.
@@ -94,6 +96,7 @@ impl Cluster {
             machine,
             is_running: true,
             reaches_store: true,
+            second_store: None,
             is_reachable: true,
             hands_over: true,
             result_delay: Duration::ZERO,
@@ -140,7 +143,7 @@ impl Cluster {
             match node.transaction.take() {
                 Some(transaction) if node.reaches_store => {
                     assert!(transaction.writes.len() + transaction.reads.len() <= MAX_OPERATION_COUNT);
-                    let result = self.store.execute(&transaction);
+                    let result = node.second_store.as_mut().unwrap_or(&mut self.store).execute(&transaction);
                     self.load.transaction_count += 1;
                     self.load.conflict_count += u64::from(!result.succeeded);
                     self.load.scan_count +=
@@ -170,7 +173,7 @@ impl Cluster {
     }
 
     fn drain_outputs(&mut self, index: usize) {
-        let now = self.now;
+        let (now, initial_lease) = (self.now, self.nodes[index].lease);
         while let Some(output) = self.nodes[index].machine.pop_output() {
             let node = &mut self.nodes[index];
             match output {
@@ -184,6 +187,7 @@ impl Cluster {
                 }
                 Output::BeginEpoch(_, history) | Output::SetPurgeHistory(history) => node.history = history,
                 Output::ApplyPurge(position, _) => {
+                    assert_eq!(node.lease, initial_lease, "a lease was renewed before a purge was applied");
                     node.machine.record_purge_count(position, PURGED_BLOCK_COUNT)
                 }
                 Output::SetLease(lease) => node.lease = lease,

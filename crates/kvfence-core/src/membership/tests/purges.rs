@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use super::cluster::{Cluster, PURGED_BLOCK_COUNT, SECOND, create_request};
-use crate::membership::{DEFAULT_OUTAGE_LIMIT, MAX_RETAINED_PURGE_COUNT, PurgeError, Timing};
+use crate::identity::Namespace;
+use crate::membership::{DEFAULT_OUTAGE_LIMIT, MAX_RETAINED_PURGE_COUNT, PurgeError, PurgePosition, Timing};
 use crate::purge::{PurgeReply, PurgeRequest, PurgeWait, PurgeWaitCause};
 use crate::ring::{Generation, RingVersion};
+use crate::write_admission::EarlierState;
 
 /// The time of a purge that waits only for leases.
 const PURGE_DURATIONS: std::ops::Range<Duration> = Duration::from_millis(8500)..Duration::from_millis(10_500);
@@ -124,13 +126,16 @@ fn call_fails_without_the_store_or_in_another_generation_or_on_a_draining_node()
 }
 
 #[test]
-fn log_keeps_the_last_purges_and_refuses_a_call_from_before_them() {
+fn log_keeps_the_last_purges_and_a_dropped_one_still_takes_effect() {
     let mut cluster = Cluster {
         timing: Timing { member_timeout: SECOND * 3 / 10, ..Timing::default() },
         ..Cluster::create_new()
     }
     .start(2);
-    let first = PurgeRequest { ring_version: cluster.read_ring().version, ..create_request(0, false) };
+    let namespace = Namespace { tenant: "first".into(), model_version: "v1".into(), block_bytes: 1 };
+    let (tenant, ring_version) = (namespace.tenant.clone(), cluster.read_ring().version);
+    let first = PurgeRequest { tenant, ring_version, ..create_request(0, false) };
+    let state_time = cluster.now;
     cluster.complete_purge(0, &first);
     for round in 0..MAX_RETAINED_PURGE_COUNT as u64 / 32 {
         let now = cluster.now;
@@ -145,4 +150,14 @@ fn log_keeps_the_last_purges_and_refuses_a_call_from_before_them() {
     cluster = cluster.start(1);
     assert_eq!(cluster.nodes[2].history.get_last_position(), cluster.nodes[0].history.get_last_position());
     assert_eq!(cluster.call_purge(2, &first), Err(PurgeError::CallExpired));
+    let state = EarlierState {
+        age: cluster.now.duration_since(state_time),
+        ring_revision: Some(ring_version.revision),
+    };
+    for history in cluster.nodes.iter().map(|node| &node.history) {
+        let last_purge = history.describe_last_purge(&namespace, cluster.now);
+        assert!(last_purge.admits_write(Duration::ZERO, None));
+        assert!(!last_purge.admits_write(Duration::ZERO, Some(state)), "{last_purge:?}");
+        assert_eq!(history.is_purged_after(PurgePosition::default(), &namespace), None);
+    }
 }

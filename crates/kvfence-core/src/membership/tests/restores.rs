@@ -150,3 +150,15 @@ fn node_that_has_seen_a_wipe_gives_no_promise_for_the_old_generation() {
     cluster.wait_until(SECOND * 7, |cluster| cluster.nodes[1].lease.is_some());
     assert_eq!(cluster.nodes[0].lease, None);
 }
+
+/// The nodes reach each other, so they could notice that their heartbeats go to different stores.
+#[test]
+#[should_panic(expected = "known issue")]
+fn node_on_a_copy_of_the_store_stops_once_its_peers_have_removed_it() {
+    let mut cluster = Cluster::default().start(2);
+    let epoch = cluster.nodes[0].lease.unwrap().check(cluster.now).unwrap().epoch;
+    cluster.nodes[0].second_store = Some(cluster.store.clone());
+    cluster.run_for(SECOND * 30);
+    assert!(!cluster.read_ring().contains_epoch(&epoch) && cluster.read_ring().lost_epochs.is_empty());
+    assert!(!cluster.list_serving_epochs().contains(&epoch), "known issue: a removed epoch serves");
+}

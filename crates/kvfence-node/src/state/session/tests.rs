@@ -249,33 +249,44 @@ fn writer_learns_of_the_maximum_age_and_of_the_ages_of_open_reservations() {
     assert_eq!(call(Request::GetAges(batch), 3), Reply::Ages(vec![None, Some(Duration::from_secs(2))]));
 }
 
+/// Returns the admissions of a get at `seconds` into a drain that plans to end at 40 s. Its blocks have 400 KiB, which
+/// take 20 s at half of the link's rate.
+fn admit_get_during_drain(seconds: u64) -> Vec<Admission> {
+    let mut thread = VirtualThread::with_link_rate(Some(40_960.0));
+    let (node, namespace) = (thread.session.node.clone(), create_batch().namespace);
+    for key in (0..100).map(create_key) {
+        let mut reservation = node.get_store().unwrap().reserve(&namespace, &key, Timestamp::ZERO).unwrap();
+        reservation.write(&[1; 100]);
+        reservation.commit(Checksum::compute(&key, &[1; 100]), Timestamp::ZERO);
+    }
+    let mut ring = Ring::clone(&create_ring(EPOCH));
+    ring.members[0].state = MemberState::Standby;
+    ring.members.extend(create_ring(Epoch { revision: 2, ..EPOCH }).members.clone());
+    ring.members[1].name = "b".into();
+    node.set_ring(Arc::new(ring));
+    node.get_handover().unwrap().poll(Timestamp::ZERO);
+    let now = Timestamp::ZERO + Duration::from_secs(seconds);
+    node.poll_drain_end(&mut Drain::new(Duration::from_secs(50), Duration::ZERO, Timestamp::ZERO), now);
+    let frame = Frame { request_id: 1, message: create_get(false), payload_bytes: 0 };
+    let action = thread.session.handle_request(frame, Duration::ZERO, now).unwrap();
+    let Action::Respond(Response { reply: Reply::Admitted { admissions, .. }, .. }) = action else {
+        panic!("expected admissions, not {action:?}")
+    };
+    admissions
+}
+
 #[test]
 fn draining_node_refuses_reads_only_while_its_moves_need_the_link() {
-    // The drain plans to end at 40 s. Its blocks have 400 KiB, which take 20 s at half of the link's rate.
-    for (seconds, expected) in [(19, Admission::Queued), (21, Admission::Refused), (50, Admission::Queued)] {
-        let mut thread = VirtualThread::with_link_rate(Some(40_960.0));
-        let (node, namespace) = (thread.session.node.clone(), create_batch().namespace);
-        for key in (0..100).map(create_key) {
-            let mut reservation =
-                node.get_store().unwrap().reserve(&namespace, &key, Timestamp::ZERO).unwrap();
-            reservation.write(&[1; 100]);
-            reservation.commit(Checksum::compute(&key, &[1; 100]), Timestamp::ZERO);
-        }
-        let mut ring = Ring::clone(&create_ring(EPOCH));
-        ring.members[0].state = MemberState::Standby;
-        ring.members.extend(create_ring(Epoch { revision: 2, ..EPOCH }).members.clone());
-        ring.members[1].name = "b".into();
-        node.set_ring(Arc::new(ring));
-        node.get_handover().unwrap().poll(Timestamp::ZERO);
-        let now = Timestamp::ZERO + Duration::from_secs(seconds);
-        node.poll_drain_end(&mut Drain::new(Duration::from_secs(50), Duration::ZERO, Timestamp::ZERO), now);
-        let frame = Frame { request_id: 1, message: create_get(false), payload_bytes: 0 };
-        let action = thread.session.handle_request(frame, Duration::ZERO, now).unwrap();
-        let Action::Respond(Response { reply: Reply::Admitted { admissions, .. }, .. }) = action else {
-            panic!("expected admissions, not {action:?}")
-        };
-        assert_eq!(admissions, [expected], "at {seconds} s");
+    for (seconds, expected) in [(19, Admission::Queued), (30, Admission::Refused), (50, Admission::Queued)] {
+        assert_eq!(admit_get_during_drain(seconds), [expected], "at {seconds} s");
     }
+}
+
+/// The moves need 53% of the link, so it could carry the read too.
+#[test]
+#[should_panic(expected = "known issue")]
+fn draining_node_serves_reads_with_the_rest_of_its_link() {
+    assert_eq!(admit_get_during_drain(21), [Admission::Queued], "known issue: the read is refused");
 }
 
 #[test]
