@@ -83,5 +83,8 @@ The barrier assumes that restores are 6 s apart. Otherwise a second snapshot cou
 
 ## Checks
 
-40,000 random schedules without exemptions for wipes or restores found no violation; the first 20,000 ran before the last five changes. Disabling 18 rules one at a time showed that no unit test noticed six
+40,000 random schedules without exemptions for wipes or restores, on two intermediate commits, broke neither fencing nor a purge. One had a false miss, which is open: a restore undid a history that only
+killed nodes and a client had read. The survivors could not detect it, and the client kept its ring, which had the higher revision and lacked one of them.
+
+Disabling 18 rules one at a time showed that no unit test noticed six
 of them. Each now has one.
