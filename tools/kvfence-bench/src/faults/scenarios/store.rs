@@ -100,8 +100,12 @@ fn restore_removed_registration(harness: &mut Harness) -> Result<()> {
     let etcd = get_etcd(harness)?;
     etcd.restore_snapshot(&snapshot_path)?;
     // The history checker orders rings by revision, so another user of etcd advances the revision.
+    let agent =
+        ureq::Agent::config_builder().proxy(None).timeout_global(Some(millis(10_000))).build().new_agent();
+    let url = format!("http://{}/v3/kv/put", etcd.get_addresses()[0]);
     wait_until("etcd passes the revision of the last ring", || {
-        etcd.run_etcdctl(0, &["put", "/other-application/key", "value"])?;
+        // The key is "other" in base64. A process of `etcdctl` for each revision would take up to 20 s.
+        (0..20).try_for_each(|_| agent.post(&url).send(r#"{"key": "b3RoZXI="}"#).map(drop))?;
         Ok(etcd.fetch_status(0)?["header"]["revision"].as_u64() >= Some(ring_revision))
     })?;
 
