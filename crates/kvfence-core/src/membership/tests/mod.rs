@@ -2,6 +2,7 @@
 
 mod cluster;
 mod member_states;
+mod missing_removers;
 mod outages;
 mod purges;
 mod restores;
