@@ -39,7 +39,7 @@ No run violated a promise in the table. The counts leave out the two controls be
 
 | Build | Runs | Calls | Calls that timed out | Hits | Purges that returned | Removed epochs | Hidden epochs |
 |---|---|---|---|---|---|---|---|
-| 71a998e | 30 | 609,457 | 96 | 1,738,700 | 111 | 259 | 134 |
+| 71a998e | 31 | 628,396 | 96 | 1,809,848 | 112 | 259 | 134 |
 | 234b7b6 | 18 | 412,343 | 174 | 1,142,292 | 90 | 280 | 168 |
 | 6be934e | 30 | 553,196 | 151 | 1,634,584 | 109 | 295 | 136 |
 
