@@ -18,6 +18,7 @@ from sglang_driver import Server, create_server, provide_server, read_pages, sta
 
 from kvfence.adapters import sglang_plugin
 from kvfence.adapters.held_files import UnverifiedWeightsError
+from kvfence.adapters.sglang.variables import read_identity_variables
 
 
 def swap_directories(first: Path, second: Path) -> None:
@@ -116,6 +117,25 @@ def test_only_an_unknown_variable_separates_servers_and_is_logged(server, monkey
         monkeypatch.setenv(name, "1")
         with start_controller(server) as controller:
             assert (read_pages(controller) == []) == (name in caplog.text) == (name == "SGLANG_NEW_KERNEL")
+
+
+@pytest.mark.parametrize(
+    ("name", "is_in_identity"),
+    [
+        ("SGLANG_MOONCAKE_EP_BF16_DISPATCH", True),
+        ("SGLANG_OPT_USE_INKLING_FUSED_LOG_TAU", True),
+        ("SGLANG_OPT_DEEPGEMM_MEGA_MOE_NUM_MAX_TOKENS_PER_RANK", True),
+        ("FLA_USE_FAST_OPS", True),
+        ("SGLANG_DP_RANK", False),
+        ("SGLANG_IS_FIRST_RANK_ON_NODE", False),
+        ("SGLANG_LOG_MS", False),
+        ("SGLANG_PORT_30000_TCP_ADDR", False),
+        ("MOONCAKE_LOCAL_HOSTNAME", False),
+    ],
+)
+def test_word_of_a_deployment_variable_hides_no_kernel_variable(monkeypatch, name, is_in_identity):
+    monkeypatch.setenv(name, "1")
+    assert (name in read_identity_variables()) == is_in_identity
 
 
 def test_launch_requires_the_entry_point_of_the_package(server, tmp_path, monkeypatch):

@@ -6,16 +6,19 @@ import re
 from sglang.srt.environ import Envs
 
 # Variables of SGLang and its kernel libraries select kernels, number formats and simulated routing.
-_PREFIXES = ("SGLANG_", "SGL_", "AITER_", "DUMPER_", "FLASHINFER_", "TRTLLM_")
-# Replicas differ in these, which name addresses, ranks, credentials, logs and caches.
+_PREFIXES = ("SGLANG_", "SGL_", "AITER_", "DUMPER_", "FLA_", "FLASHINFER_", "TRTLLM_")
+# Replicas differ in these, which name addresses, ranks, credentials, logs and caches. Elsewhere in a name,
+# LOG can be a logarithm, RANK a size at which the kernel changes, and MOONCAKE the dispatch to the experts.
 _DEPLOYMENT_PATTERN = re.compile(
-    r"(^|_)(PORT|RANK|LOG|TIMEOUT|MOONCAKE|RAY|DISAGGREGATION|DISTRIBUTED_INIT)(_|$)"
-    r"|_(HOST|IP|ENDPOINT|RUN_ID|API_KEY|CACHE_DIR|PROFILER_DIR)$"
+    r"(^|_)(PORT|TIMEOUT)(_|$)"
+    r"|^(SGLANG_)?(LOG|RAY|DISAGGREGATION|DISTRIBUTED_INIT|MOONCAKE(?!_EP_))_"
+    r"|_(HOST|IP|ENDPOINT|RUN_ID|API_KEY|CACHE_DIR|PROFILER_DIR|LOG|LOG_DIR|LOG_LEVEL|[DT]P_RANK)$"
 )
 # Without the prefix `SGLANG_`: traces, profiles, other storage back ends, a search tool, and grammars.
 _NEUTRAL_PREFIXES = (
     *("OTLP_", "TRACE_", "PROFILE_", "ENABLE_NVTX_", "ENABLE_METRICS_", "CUDA_COREDUMP", "LOGGING_"),
     *("HICACHE_FILE_BACKEND_", "HICACHE_NIXL_", "HICACHE_HF3FS_", "HICACHE_MEMCACHE_", "EXA_", "GRAMMAR_"),
+    "HICACHE_MOONCAKE_",
 )
 _NEUTRAL_NAMES = frozenset(
     {
@@ -33,6 +36,7 @@ _NEUTRAL_NAMES = frozenset(
         ),
         *("ENABLE_HEALTH_ENDPOINT_GENERATION", "DIAG_BYPASS_HEALTH_GENERATE", "MAX_BATCH_REQS_PER_HTTP_REQ"),
         *("ZMQ_ALLOWED_PEERS", "FORCE_SHUTDOWN", "KILLPG_ON_SCHEDULER_EXCEPTION"),
+        *("IS_FIRST_RANK_ON_NODE", "BLOCK_NONZERO_RANK_CHILDREN", "DETECT_SLOW_RANK"),
         # These act before the tokens or after the logits.
         *("DEFAULT_THINKING", "MAX_THINK_TOKENS", "FORWARD_UNKNOWN_TOOLS", "TOOL_STRICT_LEVEL"),
         *(

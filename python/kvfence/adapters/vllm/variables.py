@@ -10,6 +10,10 @@ from vllm import envs
 _DEPLOYMENT_PATTERN = re.compile(
     r"(^|_)(PORT|HOST|RANK|DIR|PATH|HOME|TIMEOUT|LOG|THREADS|NIXL|MOONCAKE|MORIIO|RAY|DP|INSECURE|USAGE)(_|$)"
 )
+# vLLM, its plugins and its linear attention also read variables that `envs` does not declare.
+_UNDECLARED_PREFIXES = ("VLLM_", "FLA_", "USE_DEFAULT_FLA_NORM")
+# `compile_factors` omits these. The first selects the method and the kernels of an online quantization.
+_UNCOMPILED_NAMES = ("VLLM_RELOAD_MODE", "VLLM_ZENTORCH_WEIGHT_PREPACK")
 # Without the prefix `VLLM_`. `compile_factors` already omits further ones.
 _NEUTRAL_NAMES = frozenset(
     {
@@ -84,14 +88,17 @@ _NEUTRAL_NAMES = frozenset(
 
 
 def read_identity_variables() -> dict[str, object]:
-    """Return the effective values. vLLM and its plugins also read `VLLM_*` variables that `envs` lacks."""
-    undeclared = {
+    """Return the effective values."""
+    declared = envs.environment_variables
+    variables = envs.compile_factors()
+    variables |= {name: declared[name]() for name in _UNCOMPILED_NAMES if name in declared}
+    variables |= {
         name: value
         for name, value in os.environ.items()
-        if name.startswith("VLLM_") and name not in envs.environment_variables
+        if name.startswith(_UNDECLARED_PREFIXES) and name not in declared
     }
     return {
         name: value
-        for name, value in sorted((envs.compile_factors() | undeclared).items())
+        for name, value in sorted(variables.items())
         if not _DEPLOYMENT_PATTERN.search(name) and name.removeprefix("VLLM_") not in _NEUTRAL_NAMES
     }
