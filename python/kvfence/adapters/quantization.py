@@ -17,13 +17,16 @@ _WEIGHT_METHODS = (
     *("nvfp4_weight_only", "compressed-tensors", "quark"),
 )
 _ACTIVATION_FIELDS = ("input_activations", "output_activations", "input_tensors", "output_tensors")
-_ACTIVATION_VARIABLES = (
-    "VLLM_MARLIN_INPUT_DTYPE",
-    "VLLM_HUMMING_INPUT_QUANT_CONFIG",
-    "VLLM_ROCM_QUICK_REDUCE_QUANTIZATION",
-    "ROCM_QUICK_REDUCE_QUANTIZATION",
-)
-_UNQUANTIZED_VALUES = (None, "", "NONE", "FP")
+# By variable: the values with which it quantizes no activation.
+_ACTIVATION_VARIABLES = {
+    "VLLM_MARLIN_INPUT_DTYPE": (None, ""),
+    "VLLM_HUMMING_INPUT_QUANT_CONFIG": (None, ""),
+    "VLLM_ROCM_QUICK_REDUCE_QUANTIZATION": (None, "", "NONE", "FP"),
+    "ROCM_QUICK_REDUCE_QUANTIZATION": (None, "", "NONE", "FP"),
+    "SGLANG_HUMMING_INPUT_QUANT_CONFIG": (None, ""),
+    "SGLANG_ENABLE_DP_GATHER_FP8": (None, "0", "false", "False"),
+    "SGLANG_MORI_DISPATCH_DTYPE": (None, "auto", "bf16"),
+}
 _REMEDY = "set dtype to bfloat16"
 
 HIDDEN_OVERFLOW = "hidden_overflow"
@@ -40,9 +43,8 @@ def refuse_hidden_overflow(refusals: Refusals, model_config: Any, has_mamba_with
         "which makes the NaN of an overflow finite",
         _REMEDY,
     )
-    for name in _ACTIVATION_VARIABLES:
-        value = os.environ.get(name)
-        refusals.require_one_of(f"with dtype float16, {name}", value, _UNQUANTIZED_VALUES, _REMEDY)
+    for name, accepted in _ACTIVATION_VARIABLES.items():
+        refusals.require_one_of(f"with dtype float16, {name}", os.environ.get(name), accepted, _REMEDY)
     refusals.refuse_if(
         has_mamba_with_fp8_kv,
         "dtype is float16, and an FP8 KV cache stores the NaN of a Mamba layer as a finite value",
@@ -52,7 +54,7 @@ def refuse_hidden_overflow(refusals: Refusals, model_config: Any, has_mamba_with
 
 def may_hide_nan(model_config: Any) -> bool:
     """Return whether a quantizer may make NaN finite, whatever the dtype of `model_config` is."""
-    has_variable = any(os.environ.get(name) not in _UNQUANTIZED_VALUES for name in _ACTIVATION_VARIABLES)
+    has_variable = any(os.environ.get(name) not in values for name, values in _ACTIVATION_VARIABLES.items())
     return has_variable or _may_quantize_activations(model_config)
 
 

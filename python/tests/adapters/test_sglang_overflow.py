@@ -45,6 +45,27 @@ def test_quantized_model_is_cached_only_within_the_bound(server):
     assert LoadedScheduler(create_overflowing_model()).count_stored_pages(server) == (PAGE_COUNT, 0)
 
 
+@pytest.mark.parametrize(
+    ("variables", "arguments"),
+    [
+        ({"SGLANG_ENABLE_DP_GATHER_FP8": "1"}, {}),
+        ({"SGLANG_HUMMING_INPUT_QUANT_CONFIG": '{"dtype": "int8"}'}, {}),
+        ({"SGLANG_MORI_DISPATCH_DTYPE": "fp8"}, {}),
+        ({}, {"deepep_dispatcher_output_dtype": "int8"}),
+    ],
+)
+def test_quantizer_outside_the_checkpoint_needs_the_bound(server, monkeypatch, variables, arguments):
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    scheduler = LoadedScheduler(create_overflowing_model())
+    assert scheduler.may_hide_overflow(replace(server, arguments=arguments | {"dtype": "bfloat16"}))
+    with (
+        pytest.raises(ValueError, match="set dtype to bfloat16"),
+        start_controller(replace(server, arguments=arguments | {"dtype": "float16"})),
+    ):
+        pass
+
+
 def test_kv_dtype_that_does_not_saturate_is_not_covered(server):
     assert LoadedScheduler(create_model(), torch.float8_e5m2).may_hide_overflow(
         replace(server, arguments=INT8)

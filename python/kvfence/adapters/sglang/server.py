@@ -125,6 +125,11 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
         _has_batch_scale(model), "use a quantization with static, per-token or per-block activation scales"
     )
     refuse_hidden_overflow(refusals, model, may_have_fp8_kv(model) and mambaish_config(model) is not None)
+    refusals.refuse_if(
+        model.dtype == torch.float16 and quantizes_messages(),
+        "dtype is float16, and the ranks quantize their messages, which makes the NaN of an overflow finite",
+        "set dtype to bfloat16",
+    )
     plugins = list_plugins(GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     plugins += filter(None, [os.environ.get("SGLANG_EXTERNAL_MODEL_PACKAGE")])
     refusals.refuse_if(
@@ -188,6 +193,12 @@ def may_have_fp8_kv(model: Any) -> bool:
     """With the `kv_cache_dtype` `auto`, the quantized checkpoint of the `ModelConfig` can select FP8."""
     kv_dtype = get_argument("kv_cache_dtype")
     return "fp8" in kv_dtype or (kv_dtype == "auto" and _has_kv_cache_scheme(model))
+
+
+def quantizes_messages() -> bool:
+    """Return whether an argument quantizes the activations between the ranks, whatever the model is."""
+    is_dispatch_quantized = get_argument("deepep_dispatcher_output_dtype") not in ("auto", "bf16")
+    return is_dispatch_quantized or bool(get_argument("enable_quant_communications"))
 
 
 def _has_kv_cache_scheme(model: Any) -> bool:
