@@ -205,6 +205,19 @@ def test_uncovered_layers_are_refused(create_config, stages, arguments, cause):
         Engine(create_config(**arguments), stages)
 
 
+@requires_offloading
+@pytest.mark.parametrize(
+    ("stages", "method"), [([["chunked"]], None), ([["mla", "indexer"]], None), ([["full"]], "suffix")]
+)
+def test_remedy_names_no_connector_that_also_refuses(create_config, stages, method):
+    config = create_config(speculative_config=method and dict(setup.NGRAM))
+    if method:
+        config.speculative_config.method = method
+    with pytest.raises(ValueError, match="refuses this configuration") as error:
+        Engine(config, stages)
+    assert "KvfenceOffloadingConnector" not in str(error.value)
+
+
 @pytest.mark.skipif(setup.HAS_OFFLOADING, reason="vLLM 0.36 has other classes")
 @pytest.mark.parametrize(
     "changes", [{"sliding_window": 64}, {"attention_chunk_size": 64}, {"non_causal": True}, {}]
@@ -443,6 +456,18 @@ def test_only_an_unknown_variable_separates_engines_and_is_logged(create_config,
     assert "VLLM_NEW_KERNEL" in caplog.text
     assert "model_config.max_model_len" in caplog.text
     assert "secret" not in caplog.text
+
+
+@requires_offloading
+def test_kernel_variable_outside_the_compilation_key_separates_engines(create_config, monkeypatch):
+    config = create_config()
+    count_hit_tokens(config)
+    variables = {"VLLM_RELOAD_MODE": "direct", "VLLM_ZENTORCH_WEIGHT_PREPACK": "0"}
+    variables |= {"FLA_TRIL_PRECISION": "tf32", "USE_DEFAULT_FLA_NORM": "1"}
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+        assert count_hit_tokens(config) == 0, name
+    assert count_hit_tokens(config) == ALL_TOKENS
 
 
 def test_replaced_weights_miss_under_the_same_path_and_version(create_config, tmp_path):

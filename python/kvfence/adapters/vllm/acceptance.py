@@ -172,7 +172,11 @@ def _check_settings(
     refusals: Refusals, config: Any, coverage: Coverage, siblings: Sequence[Mapping[str, Any]]
 ) -> None:
     for path, (accepted, remedy) in {**_RESTRICTIONS, **coverage.restrictions}.items():
-        refusals.require_one_of(path, get_setting(config, path), accepted, remedy)
+        value = get_setting(config, path)
+        # Another connector is a remedy only if it accepts the value.
+        tier_rule = OFFLOADING_COVERAGE.restrictions.get(path)
+        is_refused_by_both = coverage is not OFFLOADING_COVERAGE and tier_rule and value not in tier_rule[0]
+        refusals.require_one_of(path, value, accepted, _UNTESTED if is_refused_by_both else remedy)
     refusals.require_one_of(
         "kv_transfer_config.kv_load_failure_policy",
         config.kv_transfer_config.kv_load_failure_policy,
@@ -210,12 +214,15 @@ def _check_layers(
         # With a connector that lacks Mamba layers, vLLM fails before it has grouped them.
         kinds = [groups.MAMBA]
     group_count = max(map(len, groups_by_worker), default=1)
+    # Another connector is a remedy only if it accepts the layers.
+    has_tier_kinds = set(kinds) <= set(OFFLOADING_COVERAGE.group_kinds)
+    remedy = coverage.group_remedy if has_tier_kinds else OFFLOADING_COVERAGE.group_remedy
     for kind in sorted(set(kinds)):
-        refusals.require_one_of("a KV cache group", kind, coverage.group_kinds, coverage.group_remedy)
+        refusals.require_one_of("a KV cache group", kind, coverage.group_kinds, remedy)
     refusals.refuse_if(
         coverage is DIRECT_COVERAGE and group_count != 1,
         f"the model has {group_count} KV cache groups, expected 1",
-        _USE_OFFLOADING,
+        remedy,
     )
     # A drafter's checkpoint can select FP8 with `kv_cache_scheme`, which no setting shows.
     specs = [spec for each in groups_by_worker for group in each for spec in group.specs]
