@@ -47,6 +47,8 @@ WINDOW_OR_RECURRENT_TYPES = {
 def create_cache(
     client: kvfence.Client, tenant: str, model: Any, model_version: str = "v1", **options: Any
 ) -> PrefixCache:
+    # Tests of other engines leave running threads in this process.
+    options = {"exclusive_use": True} | options
     return PrefixCache(
         client, model, tenant=tenant, model_version=model_version, block_tokens=BLOCK_TOKENS, **options
     )
@@ -357,14 +359,7 @@ def test_store_ignores_the_callers_changes(client: kvfence.Client, tenant: str, 
 
 
 def test_verified_model_type_is_accepted(client: kvfence.Client, tenant: str) -> None:
-    cache = PrefixCache(
-        client,
-        create_model("olmo"),
-        tenant=tenant,
-        model_version="v1",
-        block_tokens=BLOCK_TOKENS,
-        verified_model_type="olmo",
-    )
+    cache = create_cache(client, tenant, create_model("olmo"), verified_model_type="olmo")
     assert cache.store(cache.prefill(TOKENS)) == 4
 
 

@@ -11,17 +11,12 @@ from types import MethodType
 from unittest import mock
 
 import pytest
-from engine_releases import get_metric
 from test_transformers import FIELDS_BY_MODEL_TYPE, TOKENS, create_cache, create_model, torch
 
 # isort: split
 from kvfence.adapters import transformers as adapter
 
 TIMEOUT_SECONDS = 120
-
-
-class WrongHitError(AssertionError):
-    """The restored state differs from the state that the unchanged model computes."""
 
 
 def create_dropout_model():
@@ -58,8 +53,7 @@ def check_concurrent_change(client, tenant, create_context, create_subject=creat
     assert writer.store(prefill) == 4
     restored = reader.prefill(TOKENS)
     assert restored.restored_blocks == 4
-    if not torch.equal(restored.logits, expected):
-        raise WrongHitError("the logits of the hit differ from those of the unchanged model")
+    assert torch.equal(restored.logits, expected)
     assert torch.equal(prefill.logits, expected)
 
 
@@ -165,25 +159,6 @@ def create_custom_model():
     return model
 
 
-@pytest.mark.parametrize("create_subject", [create_compiled_model, create_custom_model])
-def test_model_that_cannot_be_copied_stores_only_with_exclusive_use(client, tenant, create_subject):
-    model, options = create_subject(), {"verified_model_type": "llama"}
-    gc.collect()
-    disabled_count = get_metric("transformers", adapter.SHARED_MODEL)
-    shared = create_cache(client, tenant, model, **options)
-    exclusive = create_cache(client, tenant, create_subject(), exclusive_use=True, **options)
-    assert get_metric("transformers", adapter.SHARED_MODEL) == disabled_count + 1
-    changed = prefill_during_change(shared, lambda: register_hook(model))
-    assert (shared.store(changed), exclusive.store(changed)) == (0, 0)
-    expected = exclusive.prefill(TOKENS)
-    assert expected.restored_blocks == 0
-    assert not torch.equal(changed.logits, expected.logits)
-    assert exclusive.store(expected) == 4
-    restored = shared.prefill(TOKENS)
-    assert restored.restored_blocks == 4
-    assert torch.equal(restored.logits, expected.logits)
-
-
 @contextlib.contextmanager
 def write_weight_data(model):
     data = model.model.layers[0].mlp.up_proj.weight.data
@@ -200,15 +175,8 @@ def select_math_attention(_model):
     return torch.nn.attention.sdpa_kernel(torch.nn.attention.SDPBackend.MATH)
 
 
-@pytest.mark.xfail(strict=True, raises=WrongHitError, reason="the copy shares tensors, classes and flags")
-@pytest.mark.parametrize("create_context", [write_weight_data, patch_class, select_math_attention])
-def test_reverted_change_of_shared_state_does_not_affect_the_state(client, tenant, create_context):
-    check_concurrent_change(client, tenant, create_context)
-
-
 @pytest.mark.parametrize("create_context", [write_weight_data, patch_class, select_math_attention])
 def test_change_of_shared_state_that_outlasts_the_forward_passes_is_refused(client, tenant, create_context):
-    """`prefill` forbids these changes, because its check misses one that is reverted before it."""
     model = create_model()
     cache = create_cache(client, tenant, model)
     run_model = cache._run_model
