@@ -56,4 +56,7 @@ Only the forward pass's result differs, and it is finite in both. So this is a p
 - A private copy doubles the memory of the weights. A lazy clone becomes one at the first `data_ptr()`, and misses a write through an earlier pointer.
 - Write protection of the pages covers neither a GPU nor another process's mapping, and kills a program that writes its model legitimately.
 
+One gap follows from reading the code, and is neither reproduced nor covered by that argument. A thread that the caller creates with the low-level `_thread.start_new_thread` has its thread state
+before it has a frame. It is missed if it is first scheduled after the restore and the first check, and ends before the last one. `threading.Thread.start` waits for its thread, and has no such gap.
+
 **Tests.** `test_transformers_thread_activity.py`, above all `test_reverted_change_of_shared_state_does_not_affect_the_state`.
