@@ -172,12 +172,37 @@ mod tests {
         all.map(|times| times.describe_completion(Timestamp::ZERO + SECOND).unwrap().age.as_secs()).collect()
     }
 
+    fn create_namespace(tenant: &str) -> Namespace {
+        Namespace { tenant: tenant.into(), model_version: "v1".into(), block_bytes: 1 }
+    }
+
+    #[test]
+    fn start_of_an_epoch_counts_as_a_purge_of_every_namespace() {
+        let history = PurgeHistory::new(PurgePosition::default(), Timestamp::ZERO + SECOND * 30);
+        let last_purge =
+            history.describe_last_purge(&create_namespace("acme"), Timestamp::ZERO + SECOND * 40);
+        assert_eq!((last_purge.age, last_purge.completion.unwrap().age), (SECOND * 10, SECOND * 10));
+    }
+
+    #[test]
+    fn completion_covers_no_later_purge() {
+        let mut history = PurgeHistory::default();
+        for (sequence, tenant) in [(1, "a"), (2, "b")] {
+            let scope = PurgeScope { tenant: tenant.into(), model_version: None };
+            history.append_purge(PurgePosition { sequence, nonce: 0 }, scope, Timestamp::ZERO);
+        }
+        history.record_completion(1, 1, Timestamp::ZERO);
+        let is_complete = |tenant| {
+            history.describe_last_purge(&create_namespace(tenant), Timestamp::ZERO).completion.is_some()
+        };
+        assert_eq!(["a", "b"].map(is_complete), [true, false]);
+    }
+
     #[test]
     #[should_panic(expected = "known issue")]
     fn purges_of_other_tenants_never_count_as_the_last_one() {
         let history = create_history(&[("other", 1, 30); MAX_RETAINED_PURGE_COUNT + 1]);
-        let namespace = Namespace { tenant: "acme".into(), model_version: "v1".into(), block_bytes: 1 };
-        let age = history.describe_last_purge(&namespace, Timestamp::ZERO + SECOND * 40).age;
+        let age = history.describe_last_purge(&create_namespace("acme"), Timestamp::ZERO + SECOND * 40).age;
         assert_eq!(age, SECOND * 40, "known issue: earlier state is refused");
     }
 

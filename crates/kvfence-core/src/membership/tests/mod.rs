@@ -7,3 +7,4 @@ mod outages;
 mod purges;
 mod restores;
 mod secrets;
+mod timers;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::cluster::{Cluster, SECOND, create_request};
+use super::cluster::{Cluster, SECOND};
 use crate::membership::promise::PromiseLedger;
 use crate::membership::store::{Selector, Transaction, Write};
 use crate::membership::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, PeerReply, PeerRequest, Phase, Timing};
@@ -131,37 +131,6 @@ fn crashed_member_whose_key_an_operator_deletes_leaves_every_ring() {
             cluster.nodes[1..].iter().all(|node| node.ring.members.len() == 2)
         });
     }
-}
-
-/// The remover reads the store just before the silent node's last possible renewal, and gets the result after its timeout.
-#[test]
-fn late_read_of_a_remover_deletes_no_record_with_a_later_heartbeat() {
-    let timing = Timing { outage_limit: Duration::ZERO, ..Timing::default() };
-    let mut renewal_count = 0;
-    for step in 0..20 {
-        let mut cluster = Cluster { timing, ..Cluster::default() }.start(2);
-        let request_heartbeat = |cluster: &mut Cluster, call_id| {
-            let now = cluster.now;
-            cluster.access_machine(1).start_purge(call_id, create_request(call_id, false), now);
-            cluster.run_for(SECOND / 50);
-        };
-        let previous = cluster.nodes[0].lease;
-        cluster.wait_until(SECOND * 2, |cluster| cluster.nodes[0].lease != previous);
-        let lease = cluster.nodes[0].lease.unwrap();
-        cluster.nodes[0].reaches_store = false;
-        request_heartbeat(&mut cluster, 1);
-        cluster.run_for(lease.expires_at.duration_since(cluster.now) - SECOND / 50 * (step + 2));
-        cluster.nodes[1].result_delay = timing.request_timeout() - SECOND / 50;
-        request_heartbeat(&mut cluster, 2);
-        (cluster.nodes[0].reaches_store, cluster.nodes[1].result_delay) = (true, Duration::ZERO);
-        for _ in 0..60 {
-            cluster.run_for(SECOND / 20);
-            let is_serving = cluster.list_serving_epochs().contains(&lease.epoch);
-            assert!(!is_serving || cluster.read_ring().contains_epoch(&lease.epoch), "step {step}");
-        }
-        renewal_count += u32::from(cluster.list_serving_epochs().contains(&lease.epoch));
-    }
-    assert!(renewal_count >= 10, "{renewal_count}");
 }
 
 #[test]

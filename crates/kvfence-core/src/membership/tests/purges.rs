@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use super::cluster::{Cluster, PURGED_BLOCK_COUNT, SECOND, create_request};
 use crate::identity::Namespace;
+use crate::membership::keys::{PURGES, RingKeys};
+use crate::membership::store::{Selector, Transaction, Write};
 use crate::membership::{DEFAULT_OUTAGE_LIMIT, MAX_RETAINED_PURGE_COUNT, PurgeError, PurgePosition, Timing};
 use crate::purge::{PurgeReply, PurgeRequest, PurgeWait, PurgeWaitCause};
 use crate::ring::{Generation, RingVersion};
@@ -123,6 +125,34 @@ fn call_fails_without_the_store_or_in_another_generation_or_on_a_draining_node()
     assert_eq!(cluster.call_purge(0, &create_request(2, false)), Err(PurgeError::NotMember));
     cluster.set_store_reachable(false);
     assert_eq!(cluster.call_purge(1, &create_request(3, false)), Err(PurgeError::StoreUnavailable));
+}
+
+#[test]
+fn same_call_has_another_position_after_other_purges() {
+    let [first, second] = [1, 2].map(|earlier_call_id| {
+        let mut cluster = Cluster::create_new().start(1);
+        for call_id in [earlier_call_id, 3] {
+            cluster.complete_purge(0, &create_request(call_id, false));
+        }
+        cluster.nodes[0].history.get_last_position()
+    });
+    assert_eq!(first.sequence, second.sequence);
+    assert_ne!(first, second);
+}
+
+#[test]
+fn epoch_ends_if_the_log_has_dropped_a_purge_that_it_has_not_applied() {
+    let mut cluster = Cluster::create_new().start(2);
+    let (epoch, now) = (cluster.nodes[1].lease.unwrap().epoch, cluster.now);
+    cluster.nodes[1].is_running = false;
+    (1..=2).for_each(|id| cluster.access_machine(0).start_purge(id, create_request(id, false), now));
+    cluster.run_for(SECOND);
+    let key = RingKeys::new(epoch.generation).format_numbered_key(PURGES, 1);
+    let writes = vec![Write::Delete(Selector::Key(key))];
+    cluster.store.execute(&Transaction { writes, ..Transaction::default() });
+    cluster.nodes[1].is_running = true;
+    cluster.run_for(SECOND);
+    assert!(!cluster.list_serving_epochs().contains(&epoch));
 }
 
 #[test]

@@ -50,6 +50,11 @@ fn write_and_commit(mut reservation: Reservation, namespace: &Namespace, number:
     reservation.commit(Checksum::compute(&create_key(number), &bytes), now)
 }
 
+fn put_block_at(store: &Arc<BlockStore>, namespace: &Namespace, number: u64, milliseconds: u64) {
+    let reservation = store.reserve(namespace, &create_key(number), get_time(milliseconds)).unwrap();
+    assert_eq!(write_and_commit(reservation, namespace, number), CommitOutcome::Committed);
+}
+
 fn put_block(store: &Arc<BlockStore>, namespace: &Namespace, number: u64) {
     let reservation = store.reserve(namespace, &create_key(number), START).unwrap();
     assert_eq!(write_and_commit(reservation, namespace, number), CommitOutcome::Committed);

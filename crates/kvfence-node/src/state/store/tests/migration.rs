@@ -19,11 +19,6 @@ fn move_block(
     Ok(())
 }
 
-fn put_block_at(store: &Arc<BlockStore>, namespace: &Namespace, number: u64, milliseconds: u64) {
-    let reservation = store.reserve(namespace, &create_key(number), get_time(milliseconds)).unwrap();
-    assert_eq!(write_and_commit(reservation, namespace, number), CommitOutcome::Committed);
-}
-
 fn list_keys(store: &BlockStore) -> Vec<BlockKey> {
     let handles = list_copies(store).into_iter();
     handles.map(|handle| *store.export_block(handle, START).unwrap().0.key()).collect()

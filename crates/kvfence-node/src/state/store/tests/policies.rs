@@ -63,6 +63,20 @@ fn age_counts_from_the_grant_and_includes_the_age_of_the_commit() {
 }
 
 #[test]
+fn stalled_put_gives_its_age_to_the_copy_that_has_overtaken_it() {
+    let (store, namespace, key) = (
+        create_store_with_policies(2 * MIB, create_age_policies(24_000)),
+        create_namespace("acme", 100),
+        create_key(1),
+    );
+    let mut stalled = store.reserve(&namespace, &key, get_time(0)).unwrap();
+    put_block_at(&store, &namespace, 1, 3000);
+    stalled.record_progress(get_time(4000));
+    assert_eq!(write_and_commit(stalled, &namespace, 1), CommitOutcome::AlreadyPresent);
+    assert_eq!(store.find_age(&namespace, &key, get_time(4000)), Some(Duration::from_secs(4)));
+}
+
+#[test]
 fn a_block_expires_at_its_maximum_age_despite_reads_and_duplicate_puts() {
     let store = create_store_with_policies(2 * MIB, create_age_policies(2400));
     let (namespace, other, key) =
