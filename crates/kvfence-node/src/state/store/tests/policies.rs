@@ -69,7 +69,7 @@ fn stalled_put_gives_its_age_to_the_copy_that_has_overtaken_it() {
         create_namespace("acme", 100),
         create_key(1),
     );
-    let mut stalled = store.reserve(&namespace, &key, get_time(0)).unwrap();
+    let stalled = store.reserve(&namespace, &key, get_time(0)).unwrap();
     put_block_at(&store, &namespace, 1, 3000);
     stalled.record_progress(get_time(4000));
     assert_eq!(write_and_commit(stalled, &namespace, 1), CommitOutcome::AlreadyPresent);
