@@ -70,7 +70,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Adapter identity](adapter-identity.md) | What must an adapter know about its engine to rule out a wrong hit? |
 | [Weight descriptors](weight-descriptors.md) | How does an adapter know which weights its engine loaded? |
 | [Overflow bound](overflow-bound.md) | How is an overflow that a quantizer would hide excluded? |
-| [Other threads in a prefill](prefill-precondition.md) | What may another thread do during a transformers prefill? |
+| [Other threads in a prefill](prefill-precondition.md) | When may a transformers prefill be stored beside other threads? |
 | [Tier rows](tier-row-reservations.md) | Why did the tier lose its hits under a queue? |
 | [Adapter review](adapter-review.md) | Which further ways to a wrong hit did the engines' source show? |
 | [Unknown requests and releases](request-allow-list.md) | Which requests and engine releases does an adapter accept? |
@@ -89,6 +89,9 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
 | [The checks after the last fixes](check-after-the-fixes.md) | Do the promises hold on the code with all fixes? |
 | [Fault scenarios on protocol 3](fault-scenarios-on-protocol-3.md) | Which scenarios and mutations changed with the redesign? |
+| [Check of block location](location-check.md) | Is a confirmed block ever `not_found` while a node has it? |
+| [Check of the control plane](control-plane-check.md) | Do purges and fencing hold on real etcd through wipes, restores and partitions? |
+| [Review of the redesign](redesign-review.md) | Which proofs survive an independent check, and which replaced tests had become weaker? |
 | [Operator check](operator-check.md) | Can an operator install, diagnose and change a cluster from the docs alone? |
 | [Layout](layout.md) | Which simulators, testbeds and other tools are kept, and why? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |

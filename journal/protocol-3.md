@@ -36,6 +36,7 @@ The first 2,000 seeds on the new code had no violation. That said less than it s
 The last two, and the renewal across a purge, still need 600 to 1,900 seeds, so their schedules are weak.
 
 One defect was dropped: the store ignores the condition on a record that it deletes. A remover deletes only after the lease has ended, and no heartbeat renews an ended lease any more.
+That reasoning was wrong: [the review](redesign-review.md) showed that the condition matters when a remover's read arrives late, and added a unit test for it.
 
 Two reported violations were faults of the checker. It read a frozen node's clock during the freeze, which revived expired blocks. And it took a lease for a heartbeat's
 if a heartbeat had been acknowledged since the previous lease, although that heartbeat had extended nothing.
