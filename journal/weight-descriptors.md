@@ -58,4 +58,4 @@ The front end may not learn of that, so the replacement keeps the statistics cla
 
 vLLM's compilation key, which the identity used, includes labels such as `VLLM_IMAGE_TAG`. It also omits the variables that vLLM reads without declaring them, such as
 `VLLM_ML4_FUSIONS`. Both adapters now list the harmless names. The lists were made by a model from the variables' names, not from each use, so they include
-only clear cases. A missing name costs hits, and the log names it.
+only clear cases. A missing name costs hits, and the log names it. A [later check](adapter-check.md) searched the engines' source for each.

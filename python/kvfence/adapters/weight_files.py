@@ -7,6 +7,7 @@ make the digest describe other weights.
 import hashlib
 import os
 import re
+import resource
 import sys
 import threading
 from collections.abc import Callable, Collection, Sequence
@@ -120,8 +121,8 @@ class ModelFiles:
                 if self._error is None:
                     self._add_file(path, descriptor, has_tensors or path.endswith(_TENSOR_SUFFIXES))
             except Exception as error:
-                # The load must continue.
-                self._error = error
+                # The load must continue, and may need the descriptors.
+                self.close(str(error))
 
     def _add_file(self, path: str, descriptor: int, has_tensors: bool) -> None:
         directory, name = os.path.split(path)
@@ -157,6 +158,11 @@ class ModelFiles:
                             self._hold_file(index, each.name, str(each), stream.fileno())
 
     def _hold_file(self, source_index: int, name: str, path: str, descriptor: int) -> None:
+        descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        if len(self._files) >= descriptor_limit // 2:
+            raise UnverifiedWeightsError(
+                f"the model's files need more than half of the {descriptor_limit} descriptors of `ulimit -n`"
+            )
         key, file = _FileKey(source_index, name, 0), HeldFile(path, descriptor, self._monitor)
         while key in self._files and not self._files[key].is_same_file(file):
             key = key._replace(version=key.version + 1)

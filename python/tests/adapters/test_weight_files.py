@@ -5,6 +5,7 @@ import io
 import json
 import mmap
 import os
+import resource
 import shutil
 import sys
 import threading
@@ -402,3 +403,17 @@ def test_failed_load_restores_the_wrapped_functions(tmp_path: Path) -> None:
     with pytest.raises(FileNotFoundError, match=r"model\.safetensors"):
         load_and_hash(tmp_path)
     assert list_functions() == expected
+
+
+def test_model_with_more_shards_than_descriptors_loads_and_is_unverified(model):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    descriptor_limit = 2 * max(map(int, os.listdir("/proc/self/fd"))) + 32
+    paths = [model / f"model-{index}.safetensors" for index in range(descriptor_limit)]
+    for path in paths:
+        shutil.copy(model / WEIGHTS, path)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, limits[1]))
+    try:
+        with pytest.raises(UnverifiedWeightsError, match="ulimit -n"):
+            load_and_hash(model, lambda _: list(map(load_file, paths)))
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)

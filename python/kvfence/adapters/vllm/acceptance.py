@@ -270,8 +270,8 @@ def check_loaded_model(model: Any) -> None:
     methods = [getattr(each, name, None) for each in model.modules() for name in ("quant_method", "scheme")]
     refusals.require_token_scales(
         any(map(_has_batch_scale, methods)),
-        "use a quantization with static, per-token or per-block activation scales; for FP8 experts, "
-        "VLLM_BATCH_INVARIANT=1 selects per-token scales",
+        "use a quantization with static, per-token or per-block activation scales; for FP8 experts on a "
+        "GPU, VLLM_BATCH_INVARIANT=1 selects per-token scales",
     )
     refusals.raise_if_any()
 
