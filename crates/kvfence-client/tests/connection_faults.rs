@@ -95,7 +95,7 @@ impl Driver {
             }
             state.handle_connected(now, id);
             for (request_id, request) in connection.requests.drain(..) {
-                if let Some(reply) = create_reply(request, &self.ring) {
+                if let Some(reply) = create_reply(request, &self.ring, self.now) {
                     state.handle_response(
                         now,
                         id,
@@ -159,8 +159,8 @@ impl Driver {
     }
 }
 
-fn create_reply(request: Request, ring: &Arc<Ring>) -> Option<Reply> {
-    let grant = LeaseGrant { epoch: EPOCH, remaining: 5 * SECOND };
+fn create_reply(request: Request, ring: &Arc<Ring>, now: Timestamp) -> Option<Reply> {
+    let grant = LeaseGrant { epoch: EPOCH, remaining: 5 * SECOND, checked_at: now };
     let commit = Commit { id: CommitId(1), checksum: Checksum(0), popularity: 0, remaining_age: None };
     Some(match request {
         Request::Ping { .. } => Reply::Pong { grant: Some(grant) },

@@ -201,7 +201,7 @@ fn calls_ask_about_one_run_at_a_time_for_a_second_after_an_overload_rejection() 
         assert!(others.is_empty(), "{} probes were sent at once", others.len() + 1);
         started_runs.extend(batch.keys.iter().copied().map(find_run));
         let reply = Reply::Probed {
-            grant: LeaseGrant { epoch: batch.epoch, remaining: Duration::from_secs(1) },
+            grant: LeaseGrant { epoch: batch.epoch, remaining: Duration::from_secs(1), checked_at: now },
             wait: Duration::ZERO,
             demand_bytes: 0,
             commits: vec![None; batch.keys.len()],
@@ -343,7 +343,11 @@ fn list_reserves_after(outcome: ReserveOutcome) -> Vec<(bool, u32)> {
                     continue;
                 };
                 let reply = Reply::Reserved {
-                    grant: LeaseGrant { epoch: batch.epoch, remaining: Duration::from_secs(1) },
+                    grant: LeaseGrant {
+                        epoch: batch.epoch,
+                        remaining: Duration::from_secs(1),
+                        checked_at: NOW,
+                    },
                     accepted_count: batch.keys.len() as u32,
                     outcomes: vec![outcome; batch.keys.len()],
                     last_purge: LastPurge { age: Duration::from_secs(1), completion: None },

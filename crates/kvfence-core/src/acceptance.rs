@@ -1,11 +1,20 @@
 //! The client's final checks. Every hit, commit and lookup result passes through this module.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use crate::checksum::BlockHasher;
 use crate::keys::BlockKey;
-use crate::lease::LeaseGrant;
+use crate::lease::{LeaseGrant, subtract_drift_margin};
+use crate::limits::MAX_MEMBER_COUNT;
+use crate::membership::MAX_MEMBER_TIMEOUT;
 use crate::message::Commit;
 use crate::ring::{Epoch, Ring};
 use crate::time::Timestamp;
+
+/// The number of epochs whose clocks a client remembers. It is above the size of a ring, because a removed node can
+/// offer its old ring again.
+const MAX_CLOCK_COUNT: usize = 2 * MAX_MEMBER_COUNT;
 
 /// Why a response was not accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +67,98 @@ impl LeaseEvidence {
         } else {
             self.accept(ring, now)
         }
+    }
+}
+
+/// Shows that a node's clock had reached `node_time` by `received_at` on the client's clock.
+#[derive(Clone, Copy, Debug)]
+struct ClockReading {
+    node_time: Timestamp,
+    received_at: Timestamp,
+}
+
+impl ClockReading {
+    /// Returns the least time for which the node's clock has stood still, if it shows `node_time` at `time` or later.
+    fn compute_lag(&self, node_time: Timestamp, time: Timestamp) -> Duration {
+        if time < self.received_at {
+            return Duration::ZERO;
+        }
+        (self.node_time + subtract_drift_margin(time.duration_since(self.received_at)))
+            .duration_since(node_time)
+    }
+
+    /// Takes the `later` reading if that proves at least as much lag from now on. Returns whether it did.
+    fn merge_reading(&mut self, later: Self) -> bool {
+        let is_better = self.compute_lag(later.node_time, later.received_at).is_zero();
+        if is_better {
+            *self = later;
+        }
+        is_better
+    }
+}
+
+/// What a client knows about one epoch's clock.
+#[derive(Clone, Copy, Debug)]
+struct NodeClock {
+    /// The reading that proves the most lag.
+    reference: ClockReading,
+    /// The node's time at the first grant with a lag, and the best reading since then. A freeze extends no lease that
+    /// was renewed after it, so such a lease makes that reading the reference.
+    resumption: Option<(Timestamp, ClockReading)>,
+}
+
+impl NodeClock {
+    /// Records `grant`, and returns the lag of the node's clock at its check.
+    fn record_grant(&mut self, grant: &LeaseGrant, sent_at: Timestamp, reading: ClockReading) -> Duration {
+        let (expires_at, max_lease) =
+            (grant.checked_at + grant.remaining, subtract_drift_margin(MAX_MEMBER_TIMEOUT));
+        if let Some((_, reference)) =
+            self.resumption.take_if(|(resumed_at, _)| expires_at > *resumed_at + max_lease)
+        {
+            self.reference = reference;
+        }
+        let lag = self.reference.compute_lag(grant.checked_at, sent_at);
+        if self.reference.merge_reading(reading) {
+            self.resumption = None;
+        } else if let Some((_, best_reading)) = &mut self.resumption {
+            best_reading.merge_reading(reading);
+        } else if !lag.is_zero() {
+            self.resumption = Some((grant.checked_at, reading));
+        }
+        lag
+    }
+}
+
+/// Takes the time for which a node's clock has stood still, as in a frozen virtual machine, off its grants.
+///
+/// A clock that runs within the drift margin has no lag, whatever the delays and the order of the replies.
+#[derive(Debug, Default)]
+pub struct NodeClocks {
+    clocks: BTreeMap<Epoch, NodeClock>,
+}
+
+impl NodeClocks {
+    /// Records the `grant` in a reply that has arrived by `now`, and returns what it proves.
+    pub fn create_evidence(
+        &mut self,
+        expected_epoch: Epoch,
+        sent_at: Timestamp,
+        mut grant: LeaseGrant,
+        now: Timestamp,
+    ) -> LeaseEvidence {
+        let reading = ClockReading { node_time: grant.checked_at, received_at: now };
+        if let Some(clock) = self.clocks.get_mut(&grant.epoch) {
+            grant.remaining = grant.remaining.saturating_sub(clock.record_grant(&grant, sent_at, reading));
+        } else {
+            if self.clocks.len() == MAX_CLOCK_COUNT
+                && let Some((&oldest, _)) =
+                    self.clocks.iter().min_by_key(|(_, clock)| clock.reference.received_at)
+            {
+                self.clocks.remove(&oldest);
+            }
+            self.clocks.insert(grant.epoch, NodeClock { reference: reading, resumption: None });
+        }
+        LeaseEvidence { expected_epoch, sent_at, grant }
     }
 }
 

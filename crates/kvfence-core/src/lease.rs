@@ -19,8 +19,11 @@ pub struct Lease {
 impl Lease {
     /// The node's check before each data operation. `None` means that the node is fenced.
     pub fn check(&self, now: Timestamp) -> Option<LeaseGrant> {
-        (now < self.expires_at)
-            .then(|| LeaseGrant { epoch: self.epoch, remaining: self.expires_at.duration_since(now) })
+        (now < self.expires_at).then(|| LeaseGrant {
+            epoch: self.epoch,
+            remaining: self.expires_at.duration_since(now),
+            checked_at: now,
+        })
     }
 }
 
@@ -31,6 +34,8 @@ pub struct LeaseGrant {
     pub epoch: Epoch,
     /// The lease time that was left at the check.
     pub remaining: Duration,
+    /// The node's clock at the check. Two readings show a client whether that clock has stood still.
+    pub checked_at: Timestamp,
 }
 
 /// Returns the part of `duration` that a lease may use. The rest covers clocks that each run up to 4%

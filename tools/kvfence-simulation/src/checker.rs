@@ -16,6 +16,11 @@ use crate::network::{HostId, SocketId};
 pub const PAYLOAD_BYTES: usize = 48;
 pub type Payload = [u8; PAYLOAD_BYTES];
 
+/// A client must notice a freeze if it has had an answer from the node in this time before it.
+const MAX_READING_AGE: Duration = Duration::from_secs(1);
+/// The time from a freeze until such a client accepts no earlier lease: the lease and `MAX_READING_AGE`, with drift.
+const FREEZE_DETECTION_TIME: Duration = Duration::from_secs(9);
+
 /// A broken invariant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Violation {
@@ -145,6 +150,10 @@ struct EpochHistory {
     has_begun: bool,
     /// The node's clock has stopped once, so its leases and ages may be too long.
     has_frozen_clock: bool,
+    /// The true time of the first freeze, until the node next extends its lease.
+    frozen_since: Option<Duration>,
+    /// For each client, the start of the last call that accepted an answer before the first freeze.
+    last_calls: BTreeMap<HostId, Duration>,
     /// The end of the lease without promises.
     heartbeat_lease_end: Duration,
     /// The epoch issues no grant from this time on, and no block may move from it.
@@ -269,15 +278,28 @@ impl Checker {
         history.is_removed && !history.has_frozen_clock
     }
 
+    /// Whether `client` may accept a lease of `epoch` that a freeze has extended.
+    fn may_overlook_freeze(&self, client: HostId, epoch: Epoch, now: Duration) -> bool {
+        let history = &self.epochs[&epoch];
+        let must_notice =
+            history.frozen_since.zip(history.last_calls.get(&client)).is_some_and(|(since, &called_at)| {
+                since <= called_at + MAX_READING_AGE && now >= since + FREEZE_DETECTION_TIME
+            });
+        history.has_frozen_clock && (!must_notice || self.frozen_hosts.contains(&client))
+    }
+
     pub fn has_frozen_clock(&self, epoch: Epoch) -> bool {
         self.epochs[&epoch].has_frozen_clock
     }
 
     /// Exempts the epoch of `host` from the invariants on time, and its next one, whose join may be under way.
-    pub fn record_frozen_clock(&mut self, host: HostId) {
+    pub fn record_frozen_clock(&mut self, host: HostId, now: Duration) {
         self.frozen_hosts.insert(host);
         if let Some(&epoch) = self.latest_epochs.get(&host) {
-            self.epochs.entry(epoch).or_default().has_frozen_clock = true;
+            let history = self.epochs.entry(epoch).or_default();
+            if !std::mem::replace(&mut history.has_frozen_clock, true) {
+                history.frozen_since = Some(now);
+            }
         }
     }
 
@@ -305,7 +327,7 @@ impl Checker {
     ) {
         self.counters.promise_renewal_count += u64::from(lease_end > heartbeat_lease_end);
         let history = self.epochs.entry(epoch).or_default();
-        history.heartbeat_lease_end = heartbeat_lease_end;
+        (history.heartbeat_lease_end, history.frozen_since) = (heartbeat_lease_end, None);
         history.latest_lease_end = history.latest_lease_end.max(lease_end);
         self.check_lease(epoch, now);
     }
@@ -371,14 +393,19 @@ impl Checker {
             .is_some_and(|committed_at| committed_at < time)
     }
 
-    /// Checks a response under `epoch` that passed the client's final check.
-    pub fn check_acceptance(&mut self, epoch: Epoch) {
-        self.report_if(self.is_fenced(epoch), Violation::AcceptedAfterRemoval);
+    /// Checks a response under `epoch` that passed the final check of `client`, in a call from `started_at`.
+    pub fn check_acceptance(&mut self, client: HostId, epoch: Epoch, started_at: Duration, now: Duration) {
+        let is_violated = self.epochs[&epoch].is_removed && !self.may_overlook_freeze(client, epoch, now);
+        self.report_if(is_violated, Violation::AcceptedAfterRemoval);
+        if let Some(history) = self.epochs.get_mut(&epoch).filter(|history| !history.has_frozen_clock) {
+            history.last_calls.insert(client, started_at);
+        }
     }
 
     /// Checks the bytes of a restored block, from a node or a host cache, when it passes the final check.
     pub fn check_hit(
         &mut self,
+        client: HostId,
         name: (&Namespace, BlockKey),
         epoch: Epoch,
         payload: Option<&Payload>,
@@ -403,7 +430,7 @@ impl Checker {
         let history = &self.epochs[&epoch];
         let is_hidden = !history.is_removed && !list_epochs(&self.ring).any(|listed| listed == epoch);
         self.counters.hidden_hit_count += u64::from(is_hidden);
-        let is_exempt = history.has_frozen_clock;
+        let is_exempt = self.may_overlook_freeze(client, epoch, now);
         for (is_violated, violation) in [
             (!is_committed, Violation::UncommittedHit),
             (has_crossed_epoch, Violation::CrossedEpoch),
@@ -435,11 +462,25 @@ mod tests {
     #[test]
     fn frozen_clock_exempts_no_epoch_whose_join_began_later() {
         let mut checker = Checker::default();
-        checker.record_frozen_clock(0);
+        checker.record_frozen_clock(0, Duration::ZERO);
         for (revision, is_exempt) in [(1, true), (2, false)] {
             let epoch = Epoch { generation: Default::default(), revision, incarnation: 0 };
             checker.record_epoch_begin(0, epoch);
             assert_eq!(checker.has_frozen_clock(epoch), is_exempt);
+        }
+    }
+
+    #[test]
+    fn frozen_clock_exempts_no_client_that_had_an_answer_just_before() {
+        let (mut checker, get_time) = (Checker::default(), Duration::from_secs);
+        let epoch = Epoch { generation: Default::default(), revision: 1, incarnation: 0 };
+        checker.record_epoch_begin(0, epoch);
+        checker.check_acceptance(1, epoch, get_time(10), get_time(10));
+        checker.record_frozen_clock(0, get_time(11));
+        checker.epochs.get_mut(&epoch).unwrap().is_removed = true;
+        for (client, time, is_violated) in [(1, 19, false), (2, 20, false), (1, 20, true)] {
+            checker.check_acceptance(client, epoch, get_time(time), get_time(time));
+            assert_eq!(!checker.violations.is_empty(), is_violated);
         }
     }
 
@@ -452,10 +493,10 @@ mod tests {
             checker.record_epoch_begin(host, epoch);
             checker.epochs.get_mut(&epoch).unwrap().is_removed = true;
         }
-        checker.record_frozen_clock(0);
-        checker.check_acceptance(epochs[0]);
+        checker.record_frozen_clock(0, Duration::ZERO);
+        checker.check_acceptance(2, epochs[0], Duration::ZERO, Duration::ZERO);
         assert!(checker.violations.is_empty());
-        checker.check_acceptance(epochs[1]);
+        checker.check_acceptance(2, epochs[1], Duration::ZERO, Duration::ZERO);
         assert_eq!(checker.violations, [Violation::AcceptedAfterRemoval].into());
     }
 }

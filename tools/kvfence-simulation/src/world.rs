@@ -203,7 +203,7 @@ impl World {
         match fault {
             Fault::Pause(host, duration) => network.pause_host(host, duration, false),
             Fault::Freeze(host, duration) => {
-                self.context.checker.record_frozen_clock(host);
+                self.context.checker.record_frozen_clock(host, network.now);
                 network.pause_host(host, duration, true);
             }
             Fault::CutOneWay(senders, receivers, duration) => {

@@ -48,9 +48,8 @@ fn running_client_gets_no_purged_block_from_a_node_whose_clock_was_frozen() {
 
 /// The client's clock has advanced by the whole freeze, and the node's has not.
 #[test]
-#[should_panic(expected = "known issue")]
 fn running_client_that_reaches_only_a_frozen_node_gets_no_purged_block() {
-    assert_eq!(count_runs_with_purged_hits(false), 0, "known issue: a purged block is a hit");
+    assert_eq!(count_runs_with_purged_hits(false), 0);
 }
 
 /// The first node is silent for 3 s, and a revert undoes its next heartbeat before any other node has read it.

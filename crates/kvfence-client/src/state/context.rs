@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use kvfence_core::acceptance::NodeClocks;
 use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
 use rand::Rng;
@@ -58,6 +59,7 @@ pub(super) struct Context {
     pub(super) discovery: Discovery,
     pub(super) view: View,
     pub(super) history: RingHistory,
+    pub(super) clocks: NodeClocks,
     pub(super) pool: ConnectionPool,
     pub(super) health: Health,
     /// The runs that continue when the ring changes, or its refresh ends.
@@ -75,6 +77,7 @@ impl Context {
             discovery: Discovery::new(settings.seed_count, random.random(), now),
             view: View::default(),
             history: RingHistory::default(),
+            clocks: NodeClocks::default(),
             pool: ConnectionPool::new(settings.clone(), random.random()),
             health: Health::new(&settings),
             ring_waiters: BTreeSet::new(),

@@ -12,6 +12,7 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, Batch, Commit, CommitId, Reply, Request, Response};
 use kvfence_core::ring::{Epoch, Generation, MemberState, RingVersion};
+use kvfence_core::time::Timestamp;
 use kvfence_core::write_admission::LastPurge;
 use kvfence_net::{Connection, Frame, NetError, ServerSecurity, WorkerPool, accept, bind_listener};
 use socket2::{SockFilter, SockRef, Socket};
@@ -21,7 +22,8 @@ pub const BLOCK_BYTES: usize = 4096;
 /// Longer than any test, so that a call that needs its deadline shows in its reason.
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(20);
 pub const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };
-pub const GRANT: LeaseGrant = LeaseGrant { epoch: EPOCH, remaining: LONG_TIMEOUT };
+pub const GRANT: LeaseGrant =
+    LeaseGrant { epoch: EPOCH, remaining: LONG_TIMEOUT, checked_at: Timestamp::ZERO };
 pub const LAST_PURGE: LastPurge = LastPurge { age: Duration::from_secs(3600), completion: None };
 /// For [`MockNode::offer_nodes`]: a member that takes no blocks.
 pub const STANDBY: u32 = 0;

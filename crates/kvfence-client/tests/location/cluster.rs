@@ -100,7 +100,11 @@ pub struct Node {
 
 impl Node {
     fn answer_request(&mut self, index: usize, request: &Request) -> Option<Reply> {
-        let grant = LeaseGrant { epoch: self.ring.members[index].epoch, remaining: HOUR };
+        let grant = LeaseGrant {
+            epoch: self.ring.members[index].epoch,
+            remaining: HOUR,
+            checked_at: Timestamp::ZERO,
+        };
         let commit = Commit { id: CommitId(1), checksum: Checksum(0), popularity: 0, remaining_age: None };
         let is_slow = self.fault == Some(Fault::SlowLink);
         Some(match request {

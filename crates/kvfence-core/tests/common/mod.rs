@@ -7,6 +7,7 @@ use kvfence_core::identity::{Identity, IdentityBuilder};
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::ring::{Epoch, Generation, Member, MemberState, Ring};
+use kvfence_core::time::Timestamp;
 
 pub fn create_builder() -> IdentityBuilder {
     Identity::builder("acme", "v1", "fp8").block_tokens(2)
@@ -22,7 +23,11 @@ pub fn create_epoch(revision: u64) -> Epoch {
 }
 
 pub fn create_grant(revision: u64) -> LeaseGrant {
-    LeaseGrant { epoch: create_epoch(revision), remaining: Duration::from_secs(1) }
+    LeaseGrant {
+        epoch: create_epoch(revision),
+        remaining: Duration::from_secs(1),
+        checked_at: Timestamp::from_origin(Duration::from_millis(2500)),
+    }
 }
 
 /// Member `index` has `weights[index]` and the epoch of revision `index`.

@@ -8,6 +8,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, Commit, CommitId, Reply, Request, Response};
 use kvfence_core::ring::{Epoch, Generation, Member, MemberState, Ring, RingVersion};
+use kvfence_core::time::Timestamp;
 use kvfence_net::{NetError, ServerSecurity, accept, bind_listener};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -16,7 +17,8 @@ use tokio::sync::watch;
 use crate::fixture::{Blocks, create_client};
 
 pub const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };
-pub const GRANT: LeaseGrant = LeaseGrant { epoch: EPOCH, remaining: Duration::from_secs(600) };
+pub const GRANT: LeaseGrant =
+    LeaseGrant { epoch: EPOCH, remaining: Duration::from_secs(600), checked_at: Timestamp::ZERO };
 
 #[derive(Clone)]
 pub struct Answer {

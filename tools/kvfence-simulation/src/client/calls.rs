@@ -14,6 +14,7 @@ use super::Client;
 use crate::checker::{Payload, Violation};
 use crate::context::Context;
 use crate::message::ClientMessage;
+use crate::network::HostId;
 use crate::workload::CallRecord;
 
 /// A running process ends a call at most this long after its deadline.
@@ -30,6 +31,7 @@ pub(super) struct Slot {
 
 pub(super) struct RunningCall {
     pub(super) request: CallRequest,
+    host: HostId,
     /// The true time of the call's start.
     started_at: Duration,
     pub(super) slots: Vec<Slot>,
@@ -44,11 +46,11 @@ impl RunningCall {
         {
             return;
         }
-        context.checker.check_acceptance(epoch);
+        context.checker.check_acceptance(self.host, epoch, self.started_at, context.network.now);
         context.checker.counters.commit_count += u64::from(status == Status::Committed);
         if self.request.operation == Operation::Restore {
             let name = (keys.identity().namespace(), keys.keys()[index]);
-            context.checker.check_hit(name, epoch, slot.payload.as_ref(), context.network.now);
+            context.checker.check_hit(self.host, name, epoch, slot.payload.as_ref(), context.network.now);
         }
     }
 }
@@ -104,7 +106,8 @@ impl Client {
             Operation::Restore => context.checker.counters.get_count += slots.len() as u64,
             _ => {}
         }
-        self.calls.insert(id, RunningCall { request, started_at: context.network.now, slots });
+        self.calls
+            .insert(id, RunningCall { request, host: self.host, started_at: context.network.now, slots });
         if context.network.draw_chance(workload.variation_probability) {
             // A call on an idle cluster takes a few round trips.
             let delay = context.network.draw_duration(12 * context.settings.node_link.delay);

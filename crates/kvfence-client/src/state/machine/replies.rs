@@ -32,8 +32,10 @@ impl State {
     pub fn handle_response(&mut self, now: Timestamp, id: ConnectionId, request_id: u64, response: Response) {
         self.process_event(now, |state| {
             let Some((node, _)) = state.context.pool.find_open(id) else { return };
-            let responder =
-                Responder { node, has_newer_ring: state.context.view.is_older_than(response.ring_version) };
+            state.context.history.record_report(state.context.pool.get_epoch(node), response.ring_version);
+            let has_newer_ring = state.context.view.is_older_than(response.ring_version)
+                || state.context.discovery.may_be_undone(response.ring_version, now);
+            let responder = Responder { node, has_newer_ring };
             if request_id != 0 {
                 state.context.pool.record_reply(id, request_id);
                 if state.apply_reply(id, responder, request_id, response.reply).is_err() {
@@ -60,14 +62,11 @@ impl State {
             let SentRequest { sent_at, pending: Pending::Get(get) } = table.find_request(request_id)? else {
                 return None;
             };
-            let evidence = LeaseEvidence {
-                expected_epoch: state.context.pool.get_epoch(node),
-                sent_at: *sent_at,
-                grant,
-            };
+            let sent_at = *sent_at;
             if let Some((_, byte_count)) = get.admission.filter(|_| get.unanswered_count == 1) {
-                state.context.health.record_get(node, byte_count, now.duration_since(*sent_at), now);
+                state.context.health.record_get(node, byte_count, now.duration_since(sent_at), now);
             }
+            let evidence = state.create_evidence(node, sent_at, grant);
             let (call, index) = state.context.pool.get_table(id).take_block(request_id, position)?;
             state.update_restore(call, |restore, context| {
                 restore.handle_block(index, block, &evidence, context)
@@ -76,12 +75,13 @@ impl State {
         is_hit == Some(true)
     }
 
-    fn create_evidence(&self, origin: Origin, grant: LeaseGrant) -> LeaseEvidence {
-        LeaseEvidence {
-            expected_epoch: self.context.pool.get_epoch(origin.responder.node),
-            sent_at: origin.sent_at,
+    fn create_evidence(&mut self, node: NodeId, sent_at: Timestamp, grant: LeaseGrant) -> LeaseEvidence {
+        self.context.clocks.create_evidence(
+            self.context.pool.get_epoch(node),
+            sent_at,
             grant,
-        }
+            self.context.now,
+        )
     }
 
     /// Records and returns the round trip of a request that a node answers at once.
@@ -181,16 +181,20 @@ impl State {
 
     fn apply_final_reply(&mut self, origin: Origin, pending: Pending, reply: Reply) {
         let Origin { connection, responder, sent_at } = origin;
+        // These are the only readings of a node's clock that an idle client gets.
+        if let Reply::Pong { grant: Some(grant) } | Reply::Ring { grant: Some(grant), .. } = reply {
+            self.create_evidence(responder.node, sent_at, grant);
+        }
         match (pending, reply) {
             (Pending::Probe { call, indexes }, Reply::Probed { grant, wait, commits, .. }) => {
                 let (evidence, answers) =
-                    (self.create_evidence(origin, grant), indexes.into_iter().zip(commits));
+                    (self.create_evidence(responder.node, sent_at, grant), indexes.into_iter().zip(commits));
                 self.update_restore(call, |restore, context| {
                     restore.handle_probe(responder, answers, wait, evidence, context)
                 });
             }
             (Pending::Renewal { call, index, answer }, Reply::Probed { grant, commits, .. }) => {
-                let evidence = self.create_evidence(origin, grant);
+                let evidence = self.create_evidence(responder.node, sent_at, grant);
                 self.update_call(call, |call, context| {
                     call.apply_decision(
                         index,
@@ -218,7 +222,7 @@ impl State {
             ) => {
                 self.context.pool.record_round_trip(connection, sent_at, self.context.now);
                 let (evidence, accepted_count) =
-                    (self.create_evidence(origin, grant), accepted_count as usize);
+                    (self.create_evidence(responder.node, sent_at, grant), accepted_count as usize);
                 let reserved = Reserved { evidence, accepted_count, outcomes, last_purge, has_max_age };
                 self.update_store(reserve.call, |store, context| {
                     store.handle_reserved((connection, responder), &reserve, reserved, context)
@@ -233,7 +237,7 @@ impl State {
                     CommitOutcome::AlreadyPresent => Reason::AlreadyPresent,
                     CommitOutcome::Refused(refusal) => refusal.into(),
                 });
-                let evidence = self.create_evidence(origin, grant);
+                let evidence = self.create_evidence(responder.node, sent_at, grant);
                 self.update_call(call, |call, context| {
                     call.apply_decision(
                         index,

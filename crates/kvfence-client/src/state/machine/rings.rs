@@ -72,7 +72,8 @@ impl State {
     }
 
     fn install_ring(&mut self, ring: Arc<Ring>) {
-        let Context { now, timers, view, pool, health, .. } = &mut self.context;
+        let Context { now, timers, view, pool, health, history, .. } = &mut self.context;
+        history.observe_ring(&ring);
         let (run_layout, change) = (ring.run_layout, view.install_ring(ring));
         for (index, node) in change.added_nodes {
             pool.add_node(node, view.get_member(node).clone(), index, view.nodes().len(), timers, *now);

@@ -4,6 +4,9 @@
 //! membership store) is taken only if a node with a lease offers it and none confirms the current one. Another
 //! generation may also be another cluster that has inherited a member's address, so only a seed can introduce it.
 //!
+//! A restore that undoes only what stopped nodes have read ends neither the generation nor an epoch. So once no node
+//! reports the current version any more, a member with an earlier one counts as being of another history.
+//!
 //! A new client takes the first ring that it gets. If that is stale, the nodes' answers show it, and calls wait for
 //! the newer one.
 
@@ -11,6 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvfence_core::membership::MAX_MEMBER_TIMEOUT;
 use kvfence_core::ring::{Member, Ring, RingVersion};
 use kvfence_core::time::Timestamp;
 use rand::rngs::SmallRng;
@@ -82,6 +86,8 @@ pub(in crate::state) struct Discovery {
     seed_count: usize,
     random: SmallRng,
     ring: Arc<Ring>,
+    /// When a node last reported the version of `ring`.
+    reported_at: Timestamp,
     /// Whether a member with a lease has ever answered.
     was_confirmed: bool,
     attempt: Option<Attempt>,
@@ -104,6 +110,7 @@ impl Discovery {
             seed_count,
             random: SmallRng::seed_from_u64(random_seed),
             ring: Arc::default(),
+            reported_at: now,
             was_confirmed: false,
             attempt: None,
             attempt_id: 0,
@@ -143,8 +150,9 @@ impl Discovery {
 
     /// Requests a refresh if `node` reported a `version` that may be newer.
     pub(in crate::state) fn observe_version(&mut self, node: NodeId, version: RingVersion, now: Timestamp) {
+        self.record_report(version, now);
         // A node that has not reached the store since its start has no ring to offer.
-        if version != RingVersion::default() && self.may_precede(version) {
+        if version != RingVersion::default() && self.may_be_replaced_by(version, now) {
             if self.hint.is_none_or(|(_, known)| {
                 known.generation != version.generation || known.revision <= version.revision
             }) {
@@ -156,6 +164,24 @@ impl Discovery {
 
     fn may_precede(&self, version: RingVersion) -> bool {
         version.generation != self.ring.version.generation || version.revision > self.ring.version.revision
+    }
+
+    fn record_report(&mut self, version: RingVersion, now: Timestamp) {
+        if version == self.ring.version {
+            self.reported_at = now;
+        }
+    }
+
+    /// Whether a node's earlier `version` suggests that a restore has undone the current ring. A member that reaches the
+    /// store reads each version within a lease. If none does, an earlier ring is as safe as it is for a new client.
+    pub(in crate::state) fn may_be_undone(&self, version: RingVersion, now: Timestamp) -> bool {
+        version != self.ring.version
+            && !self.may_precede(version)
+            && now >= self.reported_at + MAX_MEMBER_TIMEOUT
+    }
+
+    fn may_be_replaced_by(&self, version: RingVersion, now: Timestamp) -> bool {
+        self.may_precede(version) || self.may_be_undone(version, now)
     }
 
     /// Requests a refresh without the random delay, because a call waits for it.
@@ -212,7 +238,7 @@ impl Discovery {
         };
         match attempt.foreign_ring.filter(is_successor) {
             Some(ring) => {
-                self.take_ring(ring);
+                self.take_ring(ring, now);
                 self.end_attempt(None, now);
             }
             None => self.end_attempt(Some(attempt.failure), now),
@@ -258,10 +284,16 @@ impl Discovery {
             let is_first =
                 self.ring.members.is_empty() || is_seed && confirming_epoch.is_some() && !self.was_confirmed;
             if is_newer || is_first && *ring != self.ring {
-                self.take_ring(ring.clone());
+                self.take_ring(ring.clone(), now);
             }
+            self.record_report(ring.version, now);
             self.was_confirmed |= confirming_epoch.is_some_and(|epoch| self.ring.contains_epoch(&epoch));
         }
+        // The restored store may also have issued the same version again.
+        let is_undone = offer.is_some_and(|RingOffer { ring, .. }| {
+            self.may_be_undone(ring.version, now)
+                || ring.version == self.ring.version && ring.members != self.ring.members
+        });
         let Some(attempt) = self.attempt.as_mut().filter(|_| self.attempt_id == attempt_id) else { return };
         attempt.unanswered_count -= 1;
         (attempt.next_request_at, self.wakes_at) = (now, now);
@@ -269,7 +301,7 @@ impl Discovery {
             let is_same_generation = ring.version.generation == self.ring.version.generation;
             attempt.has_seen_generation |= is_same_generation;
             match confirming_epoch {
-                Some(epoch) if self.ring.contains_epoch(epoch) => {
+                Some(epoch) if self.ring.contains_epoch(epoch) && !is_undone => {
                     let known = self.ring.version;
                     let is_newer = |version: RingVersion| {
                         version.generation == known.generation && version.revision > known.revision
@@ -296,8 +328,8 @@ impl Discovery {
         }
     }
 
-    fn take_ring(&mut self, ring: Arc<Ring>) {
-        self.ring = ring.clone();
+    fn take_ring(&mut self, ring: Arc<Ring>, now: Timestamp) {
+        (self.ring, self.reported_at) = (ring.clone(), now);
         self.events.push_back(DiscoveryEvent::RingChanged(ring));
     }
 
@@ -318,7 +350,7 @@ impl Discovery {
         };
         (self.attempt, self.last_failure, self.last_ended_at, self.wakes_at) =
             (None, reason, now, now + interval);
-        self.hint = self.hint.filter(|&(_, version)| self.may_precede(version));
+        self.hint = self.hint.filter(|&(_, version)| self.may_be_replaced_by(version, now));
         if self.hint.is_some() {
             self.request_refresh(now);
         }
@@ -336,7 +368,7 @@ mod tests {
         let (node, now) = (NodeId(0), Timestamp::ZERO);
         let version = RingVersion { generation: Generation([1; 16]), revision: 1, member_revision: 1 };
         let mut discovery = Discovery::new(1, 0, now);
-        discovery.take_ring(Arc::new(Ring { version, ..Ring::default() }));
+        discovery.take_ring(Arc::new(Ring { version, ..Ring::default() }), now);
         discovery.observe_version(node, RingVersion::default(), now);
         assert!(!discovery.is_behind());
         discovery.observe_version(node, RingVersion { generation: Generation([2; 16]), ..version }, now);

@@ -62,8 +62,11 @@ fn find_purge_refusal(
     } else if !is_admitted(true) {
         Some(Reason::ReservationExpired)
     } else {
-        // Unlike the refusal above, this ends once an earlier member has confirmed the node's join.
-        (!history.contains_epoch(epoch)).then_some(Reason::EpochMismatch)
+        // Unlike the refusal above, this ends once an earlier member has confirmed the node's ring.
+        let is_shared = last_purge
+            .completion
+            .is_some_and(|completion| history.shares_revision(epoch, completion.revision));
+        (!is_shared).then_some(Reason::EpochMismatch)
     }
 }
 
