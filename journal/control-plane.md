@@ -69,7 +69,7 @@ Each case has two runs in which every deciding process has the same inputs, and 
 | A node joined after the restored snapshot | It is cut off, and the store is restored | For it, an election or outage. For the store, it never joined. | The same |
 | Two stores at once | Each half of the nodes has its own copy | Each half is a cluster whose other nodes have crashed or never ran, and must serve | Nothing; it is an assumption |
 | A majority is lost | It is cut off from the store and serves | It has crashed | The others cannot remove it before its limit, so they make it lost |
-| A frozen virtual machine | It is frozen, removed and resumed, and the client reaches only it | No freeze, and the store and the other nodes are unreachable for 3 s | A running client polls two members every 3 to 6 s, and a purge returns 8.5 s after the removal |
+| A frozen virtual machine | It is frozen, removed and resumed, and a new or frozen client reaches only it | No freeze, and the store and the other nodes are unreachable for 3 s | A running client polls two members every 3 to 6 s and measures the node's clock, and a purge returns 8.5 s after the removal |
 | State from before a start without a survivor | Save etcd, purge, stop all nodes, restore, start | The same without the purge | The state is refused in both |
 | A hidden node has a longer limit than the new ring has seen | It joins after the snapshot, or before the wipe | It never ran, and the purge must return after the known limit | An assumption |
 | One node of two cannot connect to the other | Node 2 has an outbound rule, so node 1 is healthy | Node 1 has an inbound rule, and must leave | Node 1 leaves. Clients keep their connections, so they add no input. |
@@ -81,9 +81,31 @@ two reads of its removers. They then remove it up to 5.5 s early; a purge still 
 
 The barrier assumes that restores are 6 s apart. Otherwise a second snapshot could bring back a witness that the barrier's history never had. Without the barrier that assumption goes, and every join takes 6 s longer.
 
+## What a client checks itself
+
+**A frozen clock.** A grant has the node's time. Two grants then bound how long its clock has stood still, and `NodeClocks` takes that off the lease, so a short freeze costs no hit. The drift margin
+hides up to a sixth of the time since the earlier grant; a slow clock gives the same inputs. The block's age is not corrected, because a client cannot know whether the block is older than the freeze.
+
+| Option | Problem |
+|---|---|
+| Compare with the last grant | A request from before the freeze is answered after it, proves no lag, and replaces the useful grant |
+| Compare with the best grant | The lag decays by only 1/12 of the time, so a node that has renewed its lease would stay unusable for 12 times the freeze |
+| Drop old grants with each renewal | Two delayed replies can displace the only timely one |
+| Drop them with the first lease that was renewed after a grant with a lag (built) | None found. The node is usable after its next heartbeat. |
+
+**An undone ring.** Nodes that serve on promises cannot notice a restore that undoes only what a killed node has read. Ending the generation after every gap would empty the cache in each outage. So the client
+takes an earlier ring from a member with a lease once no node has reported its own for 6 s. Such a member may also just be in an outage, but its ring is then the one that a new client would get.
+In the scripted case the client had 14 of 22 possible hits without end, and now has all. In those 6 s it still misses.
+
+I had taken this for a matter of misses. But the client also compared the undone revision with that of a later purge's completion, and so **admitted state from before the purge**. Its history continued with any member
+of the last ring, though that member had never read the ring. Starting again on the way back is not enough, because a client that is cut off sees only a higher revision. The history now records
+what each member has reported, and is lowered to what the confirming member shares. It assumes that two histories never have the same `revision` and `member_revision` for different rings.
+The membership model has no clients, so both rules have only `undone_ring.rs`, `node_clocks.rs` and the random schedules. Those now exempt a frozen node only for clients without an answer in the last second before the freeze,
+for 9 s, or after a renewal.
+
 ## Checks
 
-40,000 random schedules without exemptions for wipes or restores, on two intermediate commits, broke neither fencing nor a purge. One had a false miss, which is open: a restore undid a history that only
+40,000 random schedules without exemptions for wipes or restores, on two intermediate commits, broke neither fencing nor a purge. One had a false miss: a restore undid a history that only
 killed nodes and a client had read. The survivors could not detect it, and the client kept its ring, which had the higher revision and lacked one of them.
 
 Disabling 18 rules one at a time showed that no unit test noticed six

@@ -72,6 +72,17 @@ fn client_gives_up_a_ring_that_a_restore_has_undone() {
     }
 }
 
+/// For a lease after the last report of its ring, the client takes the other nodes as behind.
+#[test]
+#[should_panic(expected = "known issue")]
+fn client_gives_up_an_undone_ring_at_once() {
+    let (mut cluster, group) = undo_ring(0);
+    let new_group = add_idle_client(&mut cluster);
+    let [count, expected] =
+        [group, new_group].map(|group| run_calls(&mut cluster, group, Operation::Restore));
+    assert_eq!(count, expected, "known issue: a block of a member is a miss");
+}
+
 /// The client is cut off for `cut_duration`. A purge completes at a lower revision than the undone ring has, and then the
 /// ring gets a higher one. Returns the confirmed blocks of state from before the purge.
 fn store_state_from_the_undone_ring(seed: u64, cut_duration: Duration) -> usize {
