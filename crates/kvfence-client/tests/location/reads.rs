@@ -171,7 +171,6 @@ fn idle_client_learns_of_a_ring_within_six_seconds_although_one_member_does_not_
 
 /// No member has read the undone revision, so none begins a new generation.
 #[test]
-#[should_panic(expected = "known issue")]
 fn client_drops_a_ring_that_a_restore_has_undone() {
     let ring = create_ring(5, &[Active; 3]);
     let offer =
@@ -181,9 +180,7 @@ fn client_drops_a_ring_that_a_restore_has_undone() {
         (0..).map(|token| derive_keys(token, 1)).find(|keys| list_run_targets(&ring, keys)[0] == 2).unwrap();
     cluster.add_blocks(2, &keys, Duration::ZERO);
     cluster.run_for(Duration::from_secs(30));
-    let reason = cluster.look_up(&keys).blocks[0].reason;
-    assert_ne!(reason, Reason::NotFound, "known issue: a false miss");
-    assert_eq!(reason, Reason::Ok);
+    assert_eq!(cluster.look_up(&keys).blocks[0].reason, Reason::Ok);
 }
 
 #[test]
