@@ -293,7 +293,9 @@ impl ConnectionPool {
 
     /// Returns the connection that has been silent the longest, so that the ping also keeps it from its timeout.
     pub(super) fn choose_ping_connection(&mut self, node: NodeId, now: Timestamp) -> ConnectionId {
-        let connection = self.list_open_connections(node).max_by_key(|id| self.connections[id].silent_ticks);
+        let connection = self
+            .list_open_connections(node)
+            .max_by_key(|id| (self.connections[id].silent_ticks, self.connections[id].table.awaits_reply()));
         connection.unwrap_or_else(|| self.choose_connection(node, now))
     }
 
@@ -387,6 +389,14 @@ impl ConnectionPool {
         }
     }
 
+    /// Starts the ticks of the node's connections that owe a reply. A request for ages does not start them by itself.
+    pub(super) fn watch_waiting_connections(&mut self, node: NodeId) {
+        let connections = self.nodes.get(&node).into_iter().flat_map(|node| node.connections.iter().copied());
+        for id in Vec::from_iter(connections.filter(|id| self.connections[id].table.awaits_reply())) {
+            self.watch_connection(id);
+        }
+    }
+
     /// Asks for the connection's next tick.
     pub(super) fn watch_connection(&mut self, id: ConnectionId) {
         let connection = self.connections.get_mut(&id).expect("the connection exists");
@@ -402,6 +412,10 @@ impl ConnectionPool {
     pub(super) fn record_reply(&mut self, id: ConnectionId, request_id: u64) {
         self.get_table(id).record_reply(request_id);
         self.record_progress(id);
+        if self.connections[&id].is_retiring {
+            // The tick closes it if it is idle by then.
+            self.watch_connection(id);
+        }
     }
 
     pub(super) fn record_progress(&mut self, id: ConnectionId) {

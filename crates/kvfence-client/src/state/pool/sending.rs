@@ -35,7 +35,10 @@ impl ConnectionPool {
         now: Timestamp,
         create_action: impl FnOnce(u64) -> Action,
     ) -> u64 {
-        self.watch_connection(id);
+        // A tick wakes the connection's thread, which costs as much as the request. An inquiry has its own timer.
+        if !matches!(pending, Pending::Ages { .. }) || self.get_table(id).awaits_reply() {
+            self.watch_connection(id);
+        }
         let request_id = self.get_table(id).insert_request(pending, now);
         self.actions.push_back(create_action(request_id));
         request_id
@@ -140,5 +143,103 @@ impl ConnectionPool {
         }
         self.cancel_get(id, request_id);
         blocks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use kvfence_core::ring::{Epoch, Generation, Member, MemberState};
+
+    use super::*;
+    use crate::state::action::{CallId, Settings};
+    use crate::state::timers::Timers;
+
+    const NODE: NodeId = NodeId(1);
+    const NOW: Timestamp = Timestamp::ZERO;
+
+    /// Returns a pool with two open connections to [`NODE`], neither of which has a tick due.
+    fn create_idle_pool() -> (ConnectionPool, [ConnectionId; 2]) {
+        let settings = Settings {
+            seed_count: 1,
+            thread_count: 1,
+            connections_per_node: Some(2),
+            stall_timeout: Duration::from_millis(200),
+            has_host_cache: false,
+            credential_version: 0,
+            random_seed: 0,
+        };
+        let epoch = Epoch { generation: Generation([0; 16]), revision: 1, incarnation: 1 };
+        let member =
+            Member { name: "a".into(), address: "a:1".into(), epoch, weight: 1, state: MemberState::Active };
+        let mut pool = ConnectionPool::new(settings, 0);
+        pool.add_node(NODE, Arc::new(member), 0, 1, &mut Timers::default(), NOW);
+        let ids = [(); 2].map(|()| pool.open_connection(NODE));
+        for id in ids {
+            pool.handle_connected(id, NOW);
+            pool.handle_tick(id, false);
+        }
+        pool.actions.clear();
+        (pool, ids)
+    }
+
+    fn send_age_request(pool: &mut ConnectionPool, connection: ConnectionId) -> u64 {
+        let pending = Pending::Ages { call: CallId(1), indexes: vec![0] };
+        let request = Request::Ping { payload_bytes: 0 };
+        pool.send_with(connection, pending, NOW, |request_id| Action::Send {
+            connection,
+            request_id,
+            request,
+        })
+    }
+
+    fn answer_request(pool: &mut ConnectionPool, connection: ConnectionId, request_id: u64) {
+        pool.record_reply(connection, request_id);
+        pool.take_request(connection, request_id);
+    }
+
+    fn take_watched_connections(pool: &mut ConnectionPool) -> Vec<ConnectionId> {
+        let find_connection =
+            |action| if let Action::Watch { connection } = action { Some(connection) } else { None };
+        pool.actions.drain(..).filter_map(find_connection).collect()
+    }
+
+    #[test]
+    fn request_for_ages_starts_ticks_only_behind_an_unanswered_one() {
+        let (mut pool, [id, _]) = create_idle_pool();
+        let request_id = send_age_request(&mut pool, id);
+        answer_request(&mut pool, id, request_id);
+        send_age_request(&mut pool, id);
+        assert_eq!(take_watched_connections(&mut pool), []);
+        send_age_request(&mut pool, id);
+        assert_eq!(take_watched_connections(&mut pool), [id]);
+    }
+
+    #[test]
+    fn connection_that_owes_ages_gets_the_ticks_and_the_ping() {
+        for index in 0..2 {
+            let (mut pool, ids) = create_idle_pool();
+            send_age_request(&mut pool, ids[index]);
+            pool.watch_waiting_connections(NODE);
+            assert_eq!(take_watched_connections(&mut pool), [ids[index]]);
+            assert_eq!(pool.choose_ping_connection(NODE, NOW), ids[index]);
+        }
+    }
+
+    #[test]
+    fn retiring_connection_is_closed_after_its_reply_with_ages() {
+        let (mut pool, [id, _]) = create_idle_pool();
+        let request_id = send_age_request(&mut pool, id);
+        pool.set_credential_version(1, &mut Timers::default(), NOW);
+        let new_id = pool.open_connection(NODE);
+        pool.handle_connected(new_id, NOW);
+        pool.handle_tick(new_id, false);
+        pool.actions.clear();
+        assert!(pool.find_open(id).is_some());
+        answer_request(&mut pool, id, request_id);
+        take_watched_connections(&mut pool).into_iter().for_each(|id| _ = pool.handle_tick(id, false));
+        assert!(pool.find_open(id).is_none());
     }
 }

@@ -144,6 +144,7 @@ impl AgeInquiries {
             blocks.mark_run_changed(run_index);
             // An open breaker spares later stores this wait. A ping behind payload would look like a stall.
             for node in inquiry.silent_nodes.drain(..) {
+                context.pool.watch_waiting_connections(node);
                 if context.find_failure(node).is_none() && !context.pool.has_writes(node) {
                     context.request_ping(node);
                 }
