@@ -121,15 +121,26 @@ fn draining_member_that_keeps_closing_its_connection_is_no_miss() {
 
 #[test]
 fn search_continues_after_a_fallback_member_that_keeps_closing_its_connection() {
-    let (owner, holder) = (MockNode::start(serve_misses), MockNode::start(serve_hits));
-    let exiting = MockNode::start(|_| vec![Reply::RingChanged]);
     // Equal names have equal ranks, so in one of these rings `exiting` precedes `holder`.
-    for [first, others] in [[&exiting, &holder], [&holder, &exiting]] {
+    for is_holder_first in [false, true] {
+        let is_probed = Arc::new(AtomicBool::new(false));
+        let (exiting_flag, holder_flag) = (is_probed.clone(), is_probed.clone());
+        let exiting = MockNode::start(move |request| {
+            exiting_flag.fetch_or(matches!(request, Request::Probe { .. }), Ordering::SeqCst);
+            vec![Reply::RingChanged]
+        });
+        // Both are asked at once, so an earlier hit would end the call before `exiting` has read its request.
+        let holder = MockNode::start(move |request| {
+            wait_until(|| !matches!(request, Request::Probe { .. }) || holder_flag.load(Ordering::SeqCst));
+            serve_hits(request)
+        });
+        let owner = MockNode::start(serve_misses);
+        let (first, others) = if is_holder_first { (&holder, &exiting) } else { (&exiting, &holder) };
         let mut nodes = vec![(first, STANDBY), (&owner, 1)];
         nodes.extend([(others, STANDBY); 8]);
         assert_eq!(restore_blocks(&connect_to_ring(&nodes), 1).prefix_blocks, 1);
+        assert!(is_probed.load(Ordering::SeqCst));
     }
-    assert!(count_reads(&exiting) > 1);
 }
 
 #[test]
