@@ -7,7 +7,7 @@ Protocol 3 replaced [where blocks are stored](block-location.md), the exchange o
 | Target | Result |
 |---|---|
 | With a maximum age, 240 nodes confirm 99% of 4,000 writes a second | Met: 100% |
-| That takes at most 1.3 times the CPU time without one | **Missed:** the nodes take 1.26 to 1.46 times, and the client about 3.5 times. In 0.3.0, the nodes took 15 times. |
+| That takes at most 1.3 times the CPU time without one | **Missed:** the nodes take 1.40 to 1.47 times, and the client 3.1 to 3.3 times. In 0.3.0, the nodes took 15 times. |
 | 480 nodes that start at once become ready and serve | Met, and so do 1,000 |
 | A crash, a join, a leave and a rolling restart recompute at most 10% or 20 GPU seconds more | Met, scaled down |
 | No target: a third of the nodes crash at once | **26 to 36% more recomputation** |
@@ -29,9 +29,10 @@ One Python client stores 333 new prompts of 12 blocks of 1 KiB each second. The 
 |---|---|---|---|---|---|
 | 78f19f5 | 1.24, 1.33, 1.31 | 19.35, 19.53, 19.40 | 15.6, 14.7, 14.8 | 0.23, 0.26, 0.24 | 0.37, 0.37, 0.36 |
 | e47d01a | 1.12, 1.21, 1.07 | 1.62, 1.53, 1.56 | 1.45, 1.26, 1.46 | 0.21, 0.25, 0.24 | 0.84, 0.81, 0.82 |
+| 0dfb3cb, on another machine and without 78f19f5 in between | 1.01, 1.06, 1.06 | 1.41, 1.52, 1.56 | 1.40, 1.43, 1.47 | 0.22, 0.23, 0.24 | 0.70, 0.77, 0.74 |
 
 78f19f5 confirms its writes here only because it has 32 cores. The writer now asks up to 9 candidates of each run for their ages, so a part of the cost has moved to the client.
-With blocks of 1 KiB, that is large beside the write itself. Blocks of 2 MiB were not measured.
+With blocks of 1 KiB, that is large beside the write itself. Blocks of 2 MiB were not measured. [The inquiry's cost](age-inquiry-cost.md) explains the change between the last two rows.
 
 ## A simultaneous start
 
@@ -106,3 +107,11 @@ The highest load was not searched for.
 | 80 | 6.82, 7.30, 6.62 | 7.49, 7.07, 6.78 | 15.9, 16.3, 16.4 | 17.7, 17.2, 16.3 |
 
 The medians are 0 to 10% higher. Only that of the store of 80 blocks is outside the range of 78f19f5.
+A repetition with a later commit on another machine did not confirm that: its medians are from 2% lower to 4% higher.
+
+| p50 in ms | Restore, 78f19f5 | 0dfb3cb | Store, 78f19f5 | 0dfb3cb |
+|---|---|---|---|---|
+| 1 block | 0.88, 0.84, 0.84 | 0.84, 0.84, 0.82 | 1.44, 1.35, 1.39 | 1.45, 1.42, 1.45 |
+| 4 | 1.82, 1.69, 1.90 | 1.79, 1.80, 1.84 | 2.34, 2.27, 2.46 | 2.29, 2.26, 2.48 |
+| 16 | 2.96, 3.06, 3.15 | 3.07, 3.20, 3.12 | 4.93, 4.83, 4.93 | 4.83, 4.99, 4.83 |
+| 80 | 7.62, 7.49, 8.16 | 7.42, 7.97, 7.46 | 17.8, 18.6, 17.9 | 18.3, 19.2, 17.9 |
