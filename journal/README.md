@@ -92,6 +92,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Check of block location](location-check.md) | Is a confirmed block ever `not_found` while a node has it? |
 | [Check of the control plane](control-plane-check.md) | Do purges and fencing hold on real etcd through wipes, restores and partitions? |
 | [Review of the redesign](redesign-review.md) | Which proofs survive an independent check, and which replaced tests had become weaker? |
+| [Adapter check](adapter-check.md) | Can a real engine still get a wrong hit, or be stopped by its surroundings? |
+| [GPU check](gpu-check.md) | What has run on a GPU? |
 | [Operator check](operator-check.md) | Can an operator install, diagnose and change a cluster from the docs alone? |
 | [Layout](layout.md) | Which simulators, testbeds and other tools are kept, and why? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
@@ -107,6 +109,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |
 | [The workload `agents`](agents-workload.md) | Which workload and measure show the cost of capacity? |
 | [Outage measurements](outage-measurements.md) | What do an outage and a join cost on real etcd? |
+| [Results of protocol 3](location-results.md) | What do the new block location and control plane cost, against 0.3.0? |
+| [Cost of the inquiry for ages](age-inquiry-cost.md) | What does a writer's inquiry cost, and why do hits drop after the loss of a third of the nodes? |
 | [Link benchmark](link-benchmark.md) | How do 48 nodes and 100 hosts on real TCP links fit on one machine? |
 | [Link results](link-results.md) | What limits the load once host caches serve most hits? |
 | [Recomputation](recomputation.md) | How is the cost of a fault measured, and what was it in 0.2.0? |

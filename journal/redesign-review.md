@@ -21,7 +21,7 @@ A proof covers a case only if the product already promises the opposite action i
 | State from before a start without a survivor | Only on etcd | The second run needs a restore. A coordinator with `--new-cluster` has none, and the client has seen its generation. The log's length is a choice too. | `state_from_before_a_restart_of_all_nodes_of_a_new_coordinator_is_accepted`, `purges_of_other_tenants_never_count_as_the_last_one` |
 | [Unfinished writes at a quota](quota-and-unfinished-writes.md) | Only for writes that have sent data | The deleted test's reservations had none, and so need no memory | `write_succeeds_while_reservations_without_data_fill_the_quota` |
 | [Model versions](version-ambiguity.md) | Stands | No request names a replacement, and each later history has both continuations too | |
-| [Admin connections](bug-admin-connection-closed-early.md) | Stands | `sock_diag` or a spare descriptor shows the queued request. But it is a probe in both runs, and the argument repeats for any bound. | |
+| [Admin connections](bugs/admin-connection-closed-early.md) | Stands | `sock_diag` or a spare descriptor shows the queued request. But it is a probe in both runs, and the argument repeats for any bound. | |
 
 Two fixes were partial, and one new issue had no test. They now have `pause_of_four_of_seven_nodes_leaves_an_idle_substitute`, `draining_node_serves_reads_with_the_rest_of_its_link` and `client_drops_a_ring_that_a_restore_has_undone`.
 

@@ -6,7 +6,6 @@ check its written pages. Where the pages would not show an overflow, the request
 """
 
 import logging
-from dataclasses import dataclass
 from typing import Any
 
 import torch
@@ -16,29 +15,12 @@ from vllm.platforms import current_platform
 from kvfence.adapters.overflow_bound import is_overflow_excluded
 from kvfence.adapters.quantization import may_hide_nan
 from kvfence.adapters.vllm import groups
+from kvfence.adapters.vllm.overflow_policy import OverflowPolicy
 
 _logger = logging.getLogger("vllm.kvfence")
 
 # The other drafters attend to hidden states that no normalization has bounded.
 _BOUNDED_DRAFT_METHODS = ("mtp", "eagle3")
-
-
-@dataclass(frozen=True)
-class OverflowPolicy:
-    """The default describes an engine without a quantizer."""
-
-    has_quantizer: bool = False
-    is_model_bounded: bool = False
-    do_pages_show_overflow: bool = True
-
-    def may_hide_overflow(self, request: Any) -> bool:
-        """The bound covers neither a LoRA adapter nor the embeddings of media."""
-        has_other_inputs = bool(request.lora_request or request.mm_features)
-        return self.has_quantizer and (has_other_inputs or not self.is_model_bounded)
-
-    def excludes_all_requests(self) -> bool:
-        """Return whether the engine must run without the cache."""
-        return self.has_quantizer and not (self.is_model_bounded or self.do_pages_show_overflow)
 
 
 def create_overflow_policy(

@@ -16,7 +16,7 @@ from kvfence.adapters.status import WEIGHTS_CHANGED, AdapterStatus
 from kvfence.adapters.vllm.content import escape_media_names, name_media_by_content
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
 from kvfence.adapters.vllm.options import Options
-from kvfence.adapters.vllm.overflow import OverflowPolicy, create_overflow_policy
+from kvfence.adapters.vllm.overflow_policy import OverflowPolicy
 from kvfence.adapters.vllm.page_times import PageTimes
 from kvfence.adapters.vllm.requests import (
     discard_malformed_options,
@@ -312,6 +312,9 @@ def create_scheduler_guard(
     stores_before_report: bool = False,
 ) -> SchedulerGuard:
     """Return the guard of the engine with the `VllmConfig` `config`. See `create_overflow_policy`."""
+    # The rest of this module works without vLLM and PyTorch.
+    from kvfence.adapters.vllm.overflow import create_overflow_policy
+
     media_config = config.model_config.multimodal_config
     return SchedulerGuard(
         cache_manager,
