@@ -7,7 +7,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::records::{PurgePosition, PurgeScope};
+use super::timing::MIN_MEMBER_TIMEOUT;
 use crate::identity::Namespace;
+use crate::lease::subtract_drift_margin;
 use crate::time::Timestamp;
 use crate::write_admission::{Completion, LastPurge};
 
@@ -54,7 +56,11 @@ impl PurgeHistory {
     pub fn new(base: PurgePosition, now: Timestamp) -> Self {
         let completion =
             (base.sequence == 0).then_some((now, Completion { age: Duration::ZERO, revision: 0 }));
-        Self { base: PurgeTimes { position: base, read_at: now, completion }, ..Self::default() }
+        // An empty log may have replaced one with purges, but each of those that returned had waited for a member timeout.
+        let min_age =
+            if base.sequence == 0 { subtract_drift_margin(MIN_MEMBER_TIMEOUT) } else { Duration::ZERO };
+        let read_at = Timestamp::from_origin(now.duration_since(Timestamp::ZERO).saturating_sub(min_age));
+        Self { base: PurgeTimes { position: base, read_at, completion }, ..Self::default() }
     }
 
     /// Adds the log's next purge.
@@ -178,10 +184,13 @@ mod tests {
 
     #[test]
     fn start_of_an_epoch_counts_as_a_purge_of_every_namespace() {
-        let history = PurgeHistory::new(PurgePosition::default(), Timestamp::ZERO + SECOND * 30);
-        let last_purge =
-            history.describe_last_purge(&create_namespace("acme"), Timestamp::ZERO + SECOND * 40);
-        assert_eq!((last_purge.age, last_purge.completion.unwrap().age), (SECOND * 10, SECOND * 10));
+        let describe_last_purge = |sequence| {
+            let history =
+                PurgeHistory::new(PurgePosition { sequence, nonce: 0 }, Timestamp::ZERO + SECOND * 30);
+            history.describe_last_purge(&create_namespace("acme"), Timestamp::ZERO + SECOND * 40)
+        };
+        assert_eq!([0, 1].map(|sequence| describe_last_purge(sequence).age.as_millis()), [10_275, 10_000]);
+        assert_eq!(describe_last_purge(0).completion.unwrap().age, SECOND * 10);
     }
 
     #[test]
