@@ -360,3 +360,4 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A request waits one timeout for each stored window](bugs/window-load-timeouts.md)
 - [A stored window lacks its first page](bugs/window-page-not-stored.md)
 - [Incoming writes made a node refuse reads](bugs/writes-throttle-reads.md)
+- [A breaker closed on a slow link, because its client had nothing to compare it with](bugs/breaker-closes-without-a-baseline.md)

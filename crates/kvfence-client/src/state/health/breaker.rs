@@ -35,6 +35,9 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::state) enum Verdict {
     Passed,
+    /// The reply was in time, but no other node has sent a block with which to compare the link's rate. A slow link is
+    /// also in time once its clients have left it, so this closes a breaker only after the longest hold time.
+    UnknownLink,
     /// The reply took much longer than those of the other nodes.
     Late,
     /// The node's saturated link carries much less than the other nodes deliver.
@@ -188,7 +191,8 @@ impl CircuitBreaker {
             (self.cause, self.closed_at, self.hold_time) =
                 (None, Some(now), self.hold_time.max(MIN_HOLD_TIME / 4));
         }
-        let has_passed = verdict == Verdict::Passed;
+        let has_passed = matches!(verdict, Verdict::Passed | Verdict::UnknownLink);
+        let hold_time = if verdict == Verdict::UnknownLink { MAX_HOLD_TIME } else { self.hold_time };
         let (since, count) = self.contradictions.map_or((now, 1), |(since, count)| (since, count + 1));
         self.contradictions = (has_passed == self.cause.is_some()).then_some((since, count));
         let elapsed = now.duration_since(since);
@@ -198,7 +202,7 @@ impl CircuitBreaker {
         match self.cause {
             None if !has_passed && is_sustained => self.open(Cause::Degraded(verdict), now),
             None => {}
-            Some(_) if has_passed && may_close && elapsed >= self.hold_time => {
+            Some(_) if has_passed && may_close && elapsed >= hold_time => {
                 (self.cause, self.contradictions, self.closed_at) = (None, None, Some(now));
             }
             Some(_) => self.cause = Some(Cause::Degraded(verdict)),

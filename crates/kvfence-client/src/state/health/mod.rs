@@ -201,8 +201,9 @@ impl Health {
         if !is_open {
             self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
         }
+        let median_cost = self.seconds_per_byte.compute_median(id);
         let usual_cost = if is_open {
-            self.seconds_per_byte.compute_median(id).or(Some(1.0 / ASSUMED_RATE))
+            median_cost.or(Some(1.0 / ASSUMED_RATE))
         } else {
             self.seconds_per_byte.compute_recent_median(id, MAX_GET_AGE)
         };
@@ -215,6 +216,11 @@ impl Health {
             Verdict::SlowLink
         } else if self.is_late(id, round_trip, threshold) && !self.overload.is_overloaded(now) {
             Verdict::Late
+        } else if bytes_per_second.is_some()
+            && median_cost.is_none()
+            && self.find_cause(id).is_some_and(|cause| cause.to_reason() == Reason::NodeSuspected)
+        {
+            Verdict::UnknownLink
         } else {
             Verdict::Passed
         }
@@ -280,6 +286,30 @@ mod tests {
         });
         for (min_round_trip, expected) in [(Duration::ZERO, Verdict::Late), (round_trip, Verdict::Passed)] {
             assert_eq!(health.judge_ping(IDS[0], round_trip, min_round_trip, None, START), expected);
+        }
+    }
+
+    #[test]
+    fn breaker_of_a_late_node_with_a_full_link_waits_for_a_baseline_or_the_longest_hold_time() {
+        for (baseline_second, expected_second) in [(5, 5), (60, 31)] {
+            let (mut health, mut timers) = (create_health(), Timers::default());
+            health.update_breaker(IDS[0], &mut timers, |breaker| {
+                breaker.handle_unreachable(Reason::NodeStalled, START, START);
+                breaker.handle_pong(Verdict::Late, true, Duration::ZERO, START);
+            });
+            let closing_second = (1..60).find(|&second| {
+                let now = START + Duration::from_secs(second);
+                if second == baseline_second {
+                    health.record_get(IDS[1], 1_000_000, Duration::from_millis(50), now);
+                }
+                let verdict =
+                    health.judge_ping(IDS[0], Duration::ZERO, Duration::ZERO, Some(20_000_000), now);
+                health.update_breaker(IDS[0], &mut timers, |breaker| {
+                    breaker.handle_pong(verdict, true, Duration::ZERO, now)
+                });
+                health.is_closed(IDS[0])
+            });
+            assert_eq!(closing_second, Some(expected_second));
         }
     }
 

@@ -289,9 +289,10 @@ impl State {
         });
         self.context.pool.watch_stalled_connections(node);
         // A node whose clock stood still may not know of its removal, so another one is asked during the hold time.
-        let holding = Some(Cause::Degraded(Verdict::Passed));
-        if previous_cause != holding
-            && self.context.health.find_cause(node) == holding
+        let is_holding =
+            |cause| matches!(cause, Some(Cause::Degraded(Verdict::Passed | Verdict::UnknownLink)));
+        if !is_holding(previous_cause)
+            && is_holding(self.context.health.find_cause(node))
             && let Some(connection) = self.choose_any_connection()
         {
             self.context.pool.send_request(
