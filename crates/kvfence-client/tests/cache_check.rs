@@ -129,7 +129,10 @@ fn cancelled_get_behind_a_hole_does_not_delay_the_miss_of_an_earlier_block() {
         };
         let grant =
             LeaseGrant { epoch: ring.members[0].epoch, remaining: Duration::from_secs(1), checked_at: now };
-        send_reply(probe, Reply::Probed { grant, wait, demand_bytes: 0, commits: vec![None] });
+        send_reply(
+            probe,
+            Reply::Probed { grant, wait, demand_bytes: 0, commits: vec![None], disk: Default::default() },
+        );
         if is_hole_admitted {
             send_reply(hole_get, Reply::Admitted { wait, admissions: vec![Admission::Queued] });
             send_reply(hole_get, Reply::Missing { index: 0 });

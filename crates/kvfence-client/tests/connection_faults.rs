@@ -168,7 +168,7 @@ fn create_reply(request: Request, ring: &Arc<Ring>, now: Timestamp) -> Option<Re
         Request::GetRing => Reply::Ring { ring: ring.clone(), grant: Some(grant) },
         Request::Probe { batch, .. } => {
             let commits = vec![Some(commit); batch.keys.len()];
-            Reply::Probed { grant, wait: Duration::ZERO, demand_bytes: 0, commits }
+            Reply::Probed { grant, wait: Duration::ZERO, demand_bytes: 0, commits, disk: Default::default() }
         }
         Request::Get { batch, .. } => {
             Reply::Admitted { wait: Duration::ZERO, admissions: vec![Admission::Refused; batch.keys.len()] }

@@ -205,6 +205,7 @@ fn calls_ask_about_one_run_at_a_time_for_a_second_after_an_overload_rejection() 
             wait: Duration::ZERO,
             demand_bytes: 0,
             commits: vec![None; batch.keys.len()],
+            disk: Default::default(),
         };
         state.handle_response(now, *connection, *request_id, Response { ring_version, reply });
     }

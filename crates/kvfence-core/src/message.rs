@@ -26,6 +26,8 @@ use crate::write_admission::LastPurge;
 pub const POPULARITY_PER_USE: u32 = 256;
 /// [`Commit::popularity`] halves in this time.
 pub const POPULARITY_HALF_LIFE: Duration = Duration::from_secs(30);
+/// The time between two [`Reply::Waiting`] frames.
+pub const WAITING_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The blocks that a data request is about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +63,24 @@ pub struct Commit {
     pub popularity: u32,
     /// The time until the block reaches its tenant's maximum age, less a margin for clock drift.
     pub remaining_age: Option<Duration>,
+}
+
+/// The probed blocks that a get would first have to read from a drive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskProbe {
+    /// For each key, whether its block is only on a drive. It is empty if no block is.
+    pub is_on_disk: Vec<bool>,
+    /// The time after which the read of such a block would start. It says nothing about the blocks in memory.
+    pub wait: Duration,
+}
+
+/// Why a node does not send a queued block that it has on a drive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnreadCause {
+    /// The drive is stalled, has reported an error, or has returned bytes that do not verify.
+    DiskFailed,
+    /// The drive, the memory or the link cannot deliver the block in time.
+    Overloaded,
 }
 
 /// Why a client probes, which decides whether that counts as a use.
@@ -114,8 +134,9 @@ pub enum Request {
     GetStatus,
     /// Answered by [`Reply::Probed`].
     Probe { batch: Batch, purpose: Purpose },
-    /// Answered at once by [`Reply::Admitted`], then by one [`Reply::Block`] or [`Reply::Missing`] for each
-    /// queued block. A [`Reply::Rejected`] stands for all blocks not yet answered.
+    /// Answered at once by [`Reply::Admitted`], then by one [`Reply::Block`], [`Reply::Missing`] or
+    /// [`Reply::Unread`] for each queued block. They come in order, except that a block on a drive delays no other.
+    /// A [`Reply::Rejected`] stands for all blocks not yet answered.
     ///
     /// The node queues nothing if the first block would wait longer than `max_wait`. The get is a use as for
     /// [`Purpose::Restore`], unless `is_probed` says that a probe has counted it.
@@ -174,7 +195,13 @@ pub enum Reply {
     Status { json: String },
     /// Each key's commit, if it has one. A get of this tenant would now start after `wait`. `demand_bytes` is the
     /// payload that all gets have asked of the node; it halves in [`POPULARITY_HALF_LIFE`].
-    Probed { grant: LeaseGrant, wait: Duration, demand_bytes: u64, commits: Vec<Option<Commit>> },
+    Probed {
+        grant: LeaseGrant,
+        wait: Duration,
+        demand_bytes: u64,
+        commits: Vec<Option<Commit>>,
+        disk: DiskProbe,
+    },
     /// The decision on each block of a get. The first queued block is expected to start after `wait`.
     Admitted { wait: Duration, admissions: Vec<Admission> },
     /// Block `index` of a get. The payload is its start, and [`Reply::Chunk`]s with the same request id carry the
@@ -212,6 +239,10 @@ pub enum Reply {
     Ages(Vec<Option<Duration>>),
     /// The receiver of an announcement will ask for the blocks.
     Announced,
+    /// Sent with request id 0 after each [`WAITING_INTERVAL`] in which a get of the connection waits for a drive.
+    Waiting,
+    /// Block `index` of a get is not sent, although the node had it on a drive.
+    Unread { index: u32, cause: UnreadCause },
 }
 
 /// The answer to a get, for one block.

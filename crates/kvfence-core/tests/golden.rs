@@ -84,6 +84,7 @@ fn values_match_the_golden_vectors() {
                 wait,
                 demand_bytes: 1 << 33,
                 commits: vec![Some(commit), None],
+                disk: Default::default(),
             }),
         ),
         ("get", format_frame(&Request::Get { batch: batch.clone(), max_wait: wait, is_probed: true })),

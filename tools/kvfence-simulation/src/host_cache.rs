@@ -72,7 +72,13 @@ impl HostCache {
         };
         let blocks: Vec<_> = batch.keys.iter().map(find_block).collect::<Option<_>>()?;
         let commits = blocks.iter().map(|block| Some(block.commit)).collect();
-        Some(Reply::Probed { grant: blocks.first()?.grant, wait: Duration::ZERO, demand_bytes: 0, commits })
+        Some(Reply::Probed {
+            grant: blocks.first()?.grant,
+            wait: Duration::ZERO,
+            demand_bytes: 0,
+            commits,
+            disk: Default::default(),
+        })
     }
 
     pub fn iter_slots(&self, key: &BlockKey) -> impl Iterator<Item = &Slot> {

@@ -255,6 +255,7 @@ pub fn serve_probe(
         wait,
         demand_bytes: 0,
         commits: batch.keys.iter().map(find_commit).collect(),
+        disk: Default::default(),
     }]
 }
 

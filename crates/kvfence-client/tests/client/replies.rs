@@ -37,7 +37,13 @@ fn reply_that_does_not_fit_its_request_fails_the_call_and_the_client_recovers() 
         vec![admit(2), admit(2)],
         vec![admit(2), Reply::Missing { index: u32::MAX }],
         vec![admit(2), Reply::Block { index: 2, grant: GRANT, key, commit: create_commit(&key) }],
-        vec![Reply::Probed { grant: GRANT, wait: Duration::ZERO, demand_bytes: 0, commits: vec![None; 2] }],
+        vec![Reply::Probed {
+            grant: GRANT,
+            wait: Duration::ZERO,
+            demand_bytes: 0,
+            commits: vec![None; 2],
+            disk: Default::default(),
+        }],
         vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
         vec![create_reservation(2)],
         vec![Reply::Pong { grant: Some(GRANT) }],
@@ -96,6 +102,7 @@ fn probe_reply_of_the_wrong_length_is_not_a_hit() {
                 wait: Duration::ZERO,
                 demand_bytes: 0,
                 commits: commits.clone(),
+                disk: Default::default(),
             }]
         });
         let outcome = node.connect().lookup(&create_keys(2), LONG_TIMEOUT);

@@ -115,7 +115,13 @@ impl Node {
             Request::GetLinkRate => Reply::LinkRate { bytes_per_second: is_slow.then_some(1) },
             Request::Probe { batch, .. } => {
                 let commits = batch.keys.iter().map(|key| self.blocks.get(key).map(|_| commit)).collect();
-                Reply::Probed { grant, wait: Duration::ZERO, demand_bytes: 0, commits }
+                Reply::Probed {
+                    grant,
+                    wait: Duration::ZERO,
+                    demand_bytes: 0,
+                    commits,
+                    disk: Default::default(),
+                }
             }
             Request::GetAges(batch) => {
                 Reply::Ages(batch.keys.iter().map(|key| self.blocks.get(key).copied()).collect())

@@ -61,6 +61,7 @@ impl Answer {
             wait: Duration::ZERO,
             demand_bytes: 0,
             commits: answers.iter().map(get_commit).collect(),
+            disk: Default::default(),
         }
         .into()
     }

@@ -38,7 +38,7 @@ pub(super) fn probe_blocks(
     let (wait, demand_bytes) = transfers.scheduled().update(now, |scheduler, id, now| {
         (scheduler.estimate_wait(id, &tenant, now), scheduler.compute_demand_bytes(now))
     });
-    Ok(Reply::Probed { grant, wait, demand_bytes, commits })
+    Ok(Reply::Probed { grant, wait, demand_bytes, commits, disk: Default::default() })
 }
 
 pub(super) fn find_ages(node: &NodeState, batch: &Batch, now: Timestamp) -> Result<Reply, Rejection> {

@@ -367,7 +367,16 @@ impl Cluster {
             }
             Request::Probe { batch, purpose } => {
                 let commits = store.probe_batch(&batch, purpose, self.now).collect();
-                vec![(Reply::Probed { grant, wait: Duration::ZERO, demand_bytes: 0, commits }, Vec::new())]
+                vec![(
+                    Reply::Probed {
+                        grant,
+                        wait: Duration::ZERO,
+                        demand_bytes: 0,
+                        commits,
+                        disk: Default::default(),
+                    },
+                    Vec::new(),
+                )]
             }
             request => panic!("expected a move, not {request:?}"),
         }
