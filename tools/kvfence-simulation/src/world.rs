@@ -118,13 +118,18 @@ impl World {
         }
     }
 
-    /// Starts a call on the first client of a group without load, and advances the time until it has ended.
-    pub fn run_call(&mut self, group_index: usize, operation: Operation, keys: KeyChain) -> CallRecord {
-        let record_index = self.get_records(group_index).len();
+    /// Starts a call on the first client of a group.
+    pub fn start_call(&mut self, group_index: usize, operation: Operation, keys: KeyChain) {
         let client = self.clients.iter_mut().find(|client| client.group_index == group_index);
         let client = client.expect("the group has a client");
         client.start_call(operation, keys, false, &mut self.context);
         client.run_actions(&mut self.context);
+    }
+
+    /// Starts a call on the first client of a group without load, and advances the time until it has ended.
+    pub fn run_call(&mut self, group_index: usize, operation: Operation, keys: KeyChain) -> CallRecord {
+        let record_index = self.get_records(group_index).len();
+        self.start_call(group_index, operation, keys);
         while self.get_records(group_index).len() == record_index {
             self.run_for(Duration::from_micros(100));
         }

@@ -55,6 +55,7 @@ fn equal_seeds_give_equal_runs() {
     assert_ne!(run_seed(1, None), run_seed(2, None));
 }
 
+/// `directed_schedules.rs` has the other defects.
 #[test]
 fn each_defect_is_detected() {
     let cases = [
@@ -64,7 +65,6 @@ fn each_defect_is_detected() {
         (Defect::CountLeaseFromReceipt, Violation::AcceptedAfterRemoval),
         (Defect::SkipLeaseCheck, Violation::AcceptedAfterRemoval),
         (Defect::SkipPurge, Violation::PurgedHit),
-        (Defect::RenewAcrossPurge, Violation::PurgedHit),
         (Defect::SkipRevalidation, Violation::PurgedHit),
         (Defect::SkipRevalidation, Violation::AcceptedAfterRemoval),
         (Defect::SkipRevalidation, Violation::ExpiredHit),
@@ -72,7 +72,6 @@ fn each_defect_is_detected() {
         (Defect::TrustCachedCommit, Violation::CrossedEpoch),
         (Defect::ShareCacheAcrossTenants, Violation::ForeignBytes),
         (Defect::IgnoreRemainingAge, Violation::ExpiredHit),
-        (Defect::MoveAcrossPurge, Violation::PurgedHit),
         (Defect::ResetAgeInMove, Violation::ExpiredHit),
         (Defect::IgnoreSenderLease, Violation::MovedAfterRemoval),
         (Defect::IgnoreSenderLease, Violation::MovedAfterLease),
@@ -80,7 +79,6 @@ fn each_defect_is_detected() {
         (Defect::TreatDeclineAsPromise, Violation::LeaseAfterRemoval),
         (Defect::SkipQuarantine, Violation::LeaseAfterQuarantine),
         (Defect::AssumeOldNodesStopped, Violation::PurgedHit),
-        (Defect::HideMemberRevision, Violation::FalseMiss),
         (Defect::SkipRingChange, Violation::MisplacedCopy),
         (Defect::ExceedDriftMargin, Violation::LeaseAfterRemoval),
     ];
