@@ -45,18 +45,29 @@ Measured with PyTorch 2.13 and Python 3.11 on two cores of a shared machine, onc
 A custom or compiled model needs no rule of its own any more. It stored only with `exclusive_use` for a while, which broke single-threaded programs. The private copy stays: it keeps the caller's own
 result right, and lets a program with `exclusive_use` call the model from several threads.
 
-## What remains
+A thread from the low-level `_thread.start_new_thread` has its thread state before it has a frame. If it was first scheduled after the observation began, and ended before the check, it had
+neither a new id nor a clock: a review missed it in 200 of 200 runs. The observation now also counts the thread states, which shows that one has gone.
 
-A single-threaded program must store. Take one as run A. Its prefill already runs code that is not the adapter's: OpenMP workers, the client's native threads, GPU kernels, and at times a finalizer, a signal
-handler or a logging handler. Other processes may map its weights.
+## Patches that last
 
-In run B, the same code runs at the same times, and also doubles a weight and later halves it. No Python thread runs in either, all CPU clocks advance alike, and every checksum is equal.
-Only the forward pass's result differs, and it is finite in both. So this is a precondition. Two defenses would separate the runs, and neither is cheap or complete:
+The guard listed the functions to watch: each `forward`, `__call__`, function attribute and registered function. Each round of tests found another that the list lacked, and a patch of
+`apply_rotary_pos_emb` or `silu`, which is how optimization libraries work, gave a wrong hit.
 
-- A private copy doubles the memory of the weights. A lazy clone becomes one at the first `data_ptr()`, and misses a write through an earlier pointer.
-- Write protection of the pages covers neither a GPU nor another process's mapping, and kills a program that writes its model legitimately.
+| Option | Result |
+|---|---|
+| Put the state of a fixed probe prompt into the identity | Not built. It misses a patch that affects only long prompts, and a GPU kernel with atomics would end all sharing. |
+| Trace the probe's calls with `sys.setprofile` | Not built. It misses branches that the probe does not take, and compiled code. |
+| **Follow names through the bytecode** (`reachable_code.py`) | Chosen. For Llama it finds 413 bindings and 187 functions in 7 ms, and a check takes 0.4 ms. |
 
-One gap follows from reading the code, and is neither reproduced nor covered by that argument. A thread that the caller creates with the low-level `_thread.start_new_thread` has its thread state
-before it has a frame. It is missed if it is first scheduled after the restore and the first check, and ends before the last one. `threading.Thread.start` waits for its thread, and has no such gap.
+It stops at PyTorch's operators. A replaced native kernel, or a function that is reached only through a computed name, is still outside it.
 
-**Tests.** `test_transformers_thread_activity.py`, above all `test_reverted_change_of_shared_state_does_not_affect_the_state`.
+## What remains, and a second wrong proof
+
+Code that is no Python thread can change a weight and revert it within one call: a native thread, a GPU stream, another process with a shared mapping, a signal handler or a finalizer.
+
+We claimed that no process can detect this, and a review refuted that too. A private copy of each layer's weights, hashed before its use, would exclude it, and so would, within the rounding error,
+a check of each product against a precomputed random projection (Freivalds). A profile function sees a signal handler. So this is a choice and no proof: the first costs three more passes over
+all weights for each block, and none of them covers a write to the activations, or a bit that flips in the device. All of these make the engine itself compute a wrong answer, which the
+guarantees exclude for every writer ("that a writer stored the right bytes").
+
+**Tests.** `test_transformers_thread_activity.py`, above all `test_reverted_change_of_shared_state_does_not_affect_the_state`, and `test_patch_of_a_called_function_shares_no_state`.

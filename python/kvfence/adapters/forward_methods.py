@@ -132,32 +132,37 @@ def describe_code(function: Any) -> list[object]:
     description: list[object] = []
     if isinstance(code := getattr(function, "__code__", None), CodeType):
         defaults = [getattr(function, name, None) for name in ("__defaults__", "__kwdefaults__")]
-        description = [_hash_code(code), _describe_constant(defaults), _describe_closure(function)]
+        description = [hash_code(code), _describe_constant(defaults), _describe_closure(function)]
     return description if wrapped is None else description + describe_code(wrapped)
 
 
 def _describe_closure(function: Any) -> list[str]:
     """Return the settings that a decorator such as `torch.autocast` has bound to its wrapper `function`."""
     settings = []
-    for cell in getattr(function, "__closure__", None) or ():
-        # An empty cell raises.
-        with contextlib.suppress(ValueError):
-            if isinstance(value := cell.cell_contents, torch.autocast):
-                settings.append(f"{value.device} {value.fast_dtype} {value._enabled}")
-            elif isinstance(value, int | float | torch.dtype):
-                settings.append(repr(value))
+    for value in iterate_closure(function):
+        if isinstance(value, torch.autocast):
+            settings.append(f"{value.device} {value.fast_dtype} {value._enabled}")
+        elif isinstance(value, int | float | torch.dtype):
+            settings.append(repr(value))
     return settings
 
 
+def iterate_closure(function: Any) -> Iterator[Any]:
+    for cell in getattr(function, "__closure__", None) or ():
+        # An empty cell raises.
+        with contextlib.suppress(ValueError):
+            yield cell.cell_contents
+
+
 @functools.lru_cache(maxsize=1024)
-def _hash_code(code: CodeType) -> str:
+def hash_code(code: CodeType) -> str:
     return compute_digest([_describe_constant(getattr(code, name)) for name in _CODE_FIELDS])
 
 
 def _describe_constant(value: object) -> str:
     """Return a description that is equal in all processes: it has no address and no hash order."""
     if isinstance(value, CodeType):
-        return _hash_code(value)
+        return hash_code(value)
     if isinstance(value, tuple | list):
         return f"({','.join(map(_describe_constant, value))})"
     if isinstance(value, frozenset | dict):

@@ -1,6 +1,7 @@
 """Detects whether another Python thread has run, because a change that it reverts leaves no other trace."""
 
 import ctypes
+import itertools
 import sys
 import threading
 import time
@@ -23,13 +24,17 @@ _create_state = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p)(("PyThreadSt
 _get_state_id = ctypes.PYFUNCTYPE(ctypes.c_uint64, ctypes.c_void_p)(("PyThreadState_GetID", ctypes.pythonapi))
 _clear_state = ctypes.PYFUNCTYPE(None, ctypes.c_void_p)(("PyThreadState_Clear", ctypes.pythonapi))
 _delete_state = ctypes.PYFUNCTYPE(None, ctypes.c_void_p)(("PyThreadState_Delete", ctypes.pythonapi))
+# This one is public, but outside the stable ABI. It ignores the second argument, which `accumulate` passes.
+_get_next_state = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_void_p, ctypes.c_void_p)(
+    ("PyThreadState_Next", ctypes.pythonapi)
+)
 
 
 class ThreadActivity:
     """Observes the other Python threads from its creation on. Use it once, on the thread that created it."""
 
     def __init__(self) -> None:
-        self._state_id = _allocate_state_id()
+        self._state_id, self._state_count = _probe_thread_states()
         self._cpu_times = _read_cpu_times()
 
     def list_active_threads(self, *, includes_short_lived: bool = True) -> list[str]:
@@ -40,20 +45,28 @@ class ThreadActivity:
         """
         before, after = self._cpu_times, _read_cpu_times()
         names = [key[1] for key in before | after if before.get(key) is None or before[key] != after.get(key)]
-        if includes_short_lived and not names and _allocate_state_id() != self._state_id + 1:
+        expected_states = (self._state_id + 1, self._state_count)
+        if includes_short_lived and not names and _probe_thread_states() != expected_states:
             names.append("a short-lived thread")
         return names
 
 
-def _allocate_state_id() -> int:
-    """CPython numbers its thread states consecutively, and a thread needs one to run Python code."""
+def _probe_thread_states() -> tuple[int, int]:
+    """Return the id of a new thread state, and the number of older ones.
+
+    A thread needs a state to run Python code, and CPython numbers them consecutively. So the id shows a
+    thread that was created later. The count shows the end of one that existed, but had no frame yet.
+    """
     state = _create_state(_get_interpreter())
     if not state:
         raise MemoryError("PyThreadState_New failed")
     state_id: int = _get_state_id(state)
+    # A new state is the head of the list. No bytecode runs in this traversal, so no thread ends during it.
+    states = itertools.accumulate(itertools.repeat(None), _get_next_state, initial=state)
+    state_count = len(list(itertools.takewhile(bool, states))) - 1
     _clear_state(state)
     _delete_state(state)
-    return state_id
+    return state_id, state_count
 
 
 def _read_cpu_times() -> dict[tuple[int, str], int | None]:

@@ -24,6 +24,7 @@ from kvfence.adapters.forward_methods import (
     iterate_function_names,
 )
 from kvfence.adapters.processor import find_team_size, get_mkl_thread_counts
+from kvfence.adapters.reachable_code import ReachableCode
 from kvfence.adapters.vllm.content import hash_content
 from kvfence.adapters.weights import WeightsGuard
 
@@ -52,6 +53,10 @@ class ModelGuard:
         self._shadowed_names = _list_shadowed_names(self._modules)
         self._forward_methods = _list_class_methods(self._modules) + _list_registered_functions(model)
         self._code_descriptions = self._describe_functions()
+        self._reachable_code = ReachableCode(
+            [*map(type, self._modules), transformers.DynamicCache, transformers.DynamicLayer],
+            self._list_functions(),
+        )
         self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
         self._config_fields = copy.deepcopy(_get_config_fields(model))
         # `save_pretrained` sets the field to the name of the parameters' dtype.
@@ -73,6 +78,7 @@ class ModelGuard:
             "forward": compute_digest(
                 self._forward_descriptions,
                 self._code_descriptions,
+                self._reachable_code.describe(),
                 [list(iterate_function_names(each)) for each in self._forward_methods],
             ),
             "attributes": compute_digest(
@@ -91,6 +97,7 @@ class ModelGuard:
             or _list_child_configs(self._model, self._modules) != self._child_configs
             or _list_replaced_methods(self._modules) != self._replaced_methods
             or self._describe_functions() != self._code_descriptions
+            or self._reachable_code.has_changed()
             or has_global_hooks()
             or _get_config_fields(self._model) != self._config_fields
             or self._model.config.dtype not in self._config_dtypes
@@ -100,8 +107,11 @@ class ModelGuard:
         )
 
     def _describe_functions(self) -> list[object]:
+        return list(map(describe_code, self._list_functions()))
+
+    def _list_functions(self) -> list[Any]:
         values = [*self._forward_methods, *self._replaced_methods, *(each[2] for each in self._attributes)]
-        return [describe_code(value) for value in values if callable(value)]
+        return list(filter(callable, values))
 
 
 def _list_modules(model: Any) -> list[Any]:

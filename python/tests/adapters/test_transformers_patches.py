@@ -7,10 +7,11 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from test_transformers import create_cache, create_model, torch
+from test_transformers import TOKENS, create_cache, create_model, torch
 
 # isort: split
-from transformers import AttentionInterface, AttentionMaskInterface
+from transformers import AttentionInterface, AttentionMaskInterface, DynamicLayer
+from transformers.models.llama import modeling_llama
 from transformers.utils import can_return_tuple
 
 
@@ -259,3 +260,47 @@ def test_activation_quantizer_is_refused(client, tenant):
     attention.o_proj = torch.nn.Sequential(quantizer, quantized.DeQuantize(), attention.o_proj).eval()
     with pytest.raises(ValueError, match="may quantize activations"):
         create_cache(client, tenant, model)
+
+
+def double_input(function):
+    return functools.wraps(function)(lambda state, *rest, **options: function(2 * state, *rest, **options))
+
+
+def double_cached_keys(update):
+    return lambda layer, keys, *rest, **options: update(layer, 2 * keys, *rest, **options)
+
+
+CALLED_FUNCTIONS = {
+    "model_helper": (modeling_llama, "apply_rotary_pos_emb", double_input),
+    "nested_helper": (modeling_llama, "rotate_half", lambda _: torch.neg),
+    "other_builtin": (torch.nn.functional, "silu", lambda _: torch.tanh),
+    "torch_function": (torch, "rsqrt", double_input),
+    "inherited_tensor_method": (torch.Tensor, "cos", lambda _: torch.Tensor.sin),
+    "cache_method": (DynamicLayer, "update", double_cached_keys),
+    "bytecode": (modeling_llama.rotate_half, "__code__", lambda _: (lambda x: -x).__code__),
+}
+
+
+@pytest.mark.parametrize(("owner", "name", "create_patch"), CALLED_FUNCTIONS.values(), ids=CALLED_FUNCTIONS)
+def test_patch_of_a_called_function_shares_no_state(client, tenant, owner, name, create_patch):
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    original = cache.prefill(TOKENS)
+    assert cache.store(original) == 4
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(owner, name, create_patch(getattr(owner, name)))
+        with pytest.raises(ValueError, match="the model changed"):
+            cache.prefill(TOKENS)
+        patched = create_cache(client, tenant, model).prefill(TOKENS)
+    assert patched.restored_blocks == 0
+    assert not torch.equal(patched.logits, original.logits)
+    assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 4
+
+
+def test_compilation_and_generation_with_another_model_change_no_identity(client, tenant):
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    torch.compile(create_model(), backend="eager")(torch.tensor([[1, 2]]))
+    create_model().generate(torch.tensor([[1, 2]]), max_new_tokens=2)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    assert create_cache(client, tenant, model).identity == cache.identity

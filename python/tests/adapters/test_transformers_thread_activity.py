@@ -7,7 +7,9 @@ import _thread
 import contextlib
 import logging
 import multiprocessing
+import os
 import socket
+import sys
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -239,3 +241,27 @@ def test_thread_without_a_known_native_id_counts_as_active():
         ident = _thread.start_new_thread(lambda: (has_started.release(), may_end.acquire()), ())
         assert has_started.acquire(timeout=TIMEOUT_SECONDS)
         assert f"thread {ident:#x}" in thread_activity.ThreadActivity().list_active_threads()
+
+
+def check_thread_without_a_frame():
+    has_run = []
+    # The new thread cannot take the GIL before the observation has begun.
+    switch_interval = sys.getswitchinterval()
+    sys.setswitchinterval(TIMEOUT_SECONDS)
+    try:
+        _thread.start_new_thread(lambda: has_run.append(_thread.get_native_id()), ())
+        activity = thread_activity.ThreadActivity()
+        assert not has_run
+    finally:
+        sys.setswitchinterval(switch_interval)
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not has_run or os.path.exists(f"/proc/self/task/{has_run[0]}"):
+        assert time.monotonic() < deadline
+        time.sleep(0.001)
+    assert activity.list_active_threads() == ["a short-lived thread"]
+
+
+def test_thread_that_is_first_scheduled_during_the_observation_is_detected():
+    # No other thread may request the GIL, so this process has no client.
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        executor.submit(check_thread_without_a_frame).result()

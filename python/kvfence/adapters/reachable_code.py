@@ -1,0 +1,146 @@
+"""Finds the code that a forward pass can reach by name, so that a patch of any part of it is detected.
+
+The search reads bytecode and runs nothing. Each name in a function is looked up in the function's globals, in
+the Python modules found that way, and in every class found so far, because a receiver's type is unknown.
+"""
+
+import functools
+import inspect
+import sys
+from collections.abc import Iterable, Iterator
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+import torch
+
+from kvfence.adapters import hub_kernels
+from kvfence.adapters.forward_methods import describe_code, hash_code, iterate_closure, iterate_function_names
+
+# The search records a function of these packages, but not what it calls. They patch themselves on first use.
+_OPAQUE_PACKAGES = frozenset(
+    {*sys.stdlib_module_names, "torch", "numpy", "kvfence", hub_kernels.PACKAGE_NAME}
+)
+_TRANSPARENT_MODULES = ("torch.nn.functional", "torch.nn.modules.")
+_CONSTANT_TYPES = (int, float, str, torch.dtype)
+_IMPLICIT_METHODS = (
+    *("__call__", "__getattr__", "__getitem__", "__setitem__", "__neg__", "__matmul__"),
+    *(f"__{side}{name}__" for side in ("", "r", "i") for name in ("add", "sub", "mul", "truediv", "pow")),
+)
+
+
+class ReachableCode:
+    """Records each binding of a name that `functions` and the methods of `classes` can reach."""
+
+    def __init__(self, classes: Iterable[type], functions: Iterable[Any]) -> None:
+        # By module or class name, and name in it.
+        self._bindings: dict[tuple[str, str], tuple[Any, Any]] = {}
+        self._names = set(_IMPLICIT_METHODS)
+        self._classes = {torch.Tensor, *classes}
+        self._functions: set[FunctionType] = set()
+        self._pending = list(functions)
+        while self._pending:
+            while self._pending:
+                self._visit(self._pending.pop())
+            self._classes = {base for each in self._classes for base in each.__mro__}
+            for owner in self._classes:
+                for name in self._names & vars(owner).keys():
+                    self._record(f"{owner.__module__}.{owner.__qualname__}", vars(owner), name)
+        self._state = self._read_state()
+
+    def describe(self) -> list[object]:
+        """Return a description that is equal in all processes that would run the same code."""
+        bindings = [(key, _describe_value(value)) for key, (_, value) in sorted(self._bindings.items())]
+        return [bindings, sorted(repr(_describe_value(each)) for each in self._functions)]
+
+    def has_changed(self) -> bool:
+        state = self._read_state()
+        return len(state) != len(self._state) or any(map(_is_different, state, self._state))
+
+    def _read_state(self) -> list[object]:
+        state = [namespace.get(name) for (_, name), (namespace, _) in self._bindings.items()]
+        for function in self._functions:
+            state += (function.__code__, function.__defaults__, *(function.__kwdefaults__ or {}).values())
+        # A new attribute of a class overrides the one that it inherited.
+        return state + [len(self._names.intersection(vars(each))) for each in self._classes]
+
+    def _record(self, owner_name: str, namespace: Any, name: str) -> None:
+        value = namespace[name]
+        is_constant = isinstance(value, _CONSTANT_TYPES) and not name.startswith("_")
+        is_code = callable(value) or isinstance(value, property | staticmethod | classmethod | ModuleType)
+        if (is_constant or is_code) and (owner_name, name) not in self._bindings:
+            self._bindings[owner_name, name] = (namespace, value)
+            self._pending.append(value)
+
+    def _visit(self, value: Any) -> None:
+        if isinstance(value, type):
+            if _is_transparent(value.__module__):
+                self._classes.add(value)
+            return
+        for function in _iterate_functions(value):
+            if function not in self._functions:
+                self._functions.add(function)
+                if _is_transparent(function.__globals__.get("__name__", "")):
+                    names = set(_iterate_names(function.__code__))
+                    self._names |= names
+                    self._search_module(function.__globals__, names, set())
+                    # A decorator keeps its helper functions there.
+                    self._pending += filter(callable, iterate_closure(function))
+
+    def _search_module(self, namespace: dict[str, Any], names: set[str], visited: set[str]) -> None:
+        module_name = namespace.get("__name__", "")
+        if module_name in visited or module_name.partition(".")[0] in sys.stdlib_module_names - {"math"}:
+            return
+        visited.add(module_name)
+        for name in names & namespace.keys():
+            self._record(module_name, namespace, name)
+            if isinstance(namespace[name], ModuleType):
+                self._search_module(vars(namespace[name]), names, visited)
+
+
+def _is_transparent(module_name: str) -> bool:
+    return (
+        module_name.startswith(_TRANSPARENT_MODULES) or module_name.partition(".")[0] not in _OPAQUE_PACKAGES
+    )
+
+
+def _is_different(value: object, recorded: object) -> bool:
+    if value is recorded:
+        return False
+    if isinstance(value, CodeType) and isinstance(recorded, CodeType):
+        return hash_code(value) != hash_code(recorded)
+    return not isinstance(value, _CONSTANT_TYPES) or value != recorded
+
+
+def _unwrap_descriptor(value: Any) -> Any:
+    if isinstance(value, property):
+        return value.fget
+    return (
+        value.__func__ if isinstance(value, staticmethod | classmethod) or inspect.ismethod(value) else value
+    )
+
+
+def _iterate_functions(value: Any) -> Iterator[FunctionType]:
+    """Yield `value` if it is a Python function, and each function that it wraps."""
+    value = _unwrap_descriptor(value)
+    if isinstance(value, FunctionType):
+        yield value
+    if isinstance(value, functools.partial):
+        yield from _iterate_functions(value.func)
+    elif callable(value) and (wrapped := getattr(value, "__dict__", {}).get("__wrapped__")) is not None:
+        yield from _iterate_functions(wrapped)
+
+
+def _iterate_names(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _iterate_names(constant)
+
+
+def _describe_value(value: Any) -> object:
+    if isinstance(value, _CONSTANT_TYPES):
+        return repr(value)
+    if isinstance(value, ModuleType):
+        return value.__name__
+    value = _unwrap_descriptor(value)
+    return list(iterate_function_names(value)), describe_code(value)
