@@ -24,6 +24,7 @@ class StateLayout:
         self._block_tokens = block_tokens
         self.block_bytes = block_tokens * sum(sample.nbytes for sample in samples)
         self.is_cpu = all(sample.is_cpu for sample in samples)
+        self._is_pinned = any(sample.is_cuda for sample in samples)
         indices_by_kind: dict[object, list[int]] = {}
         segments = []
         for index, sample in enumerate(samples):
@@ -39,6 +40,21 @@ class StateLayout:
         # The segments of stacks that hold one block.
         self._stack_indices, self._offsets, self._lengths = map(list, zip(*segments, strict=True))
         self._stacks = [(samples[indices[0]], indices) for indices in indices_by_kind.values()]
+
+    def allocate_memory(self, byte_count: int) -> NDArray[np.uint8]:
+        """Return host memory. It is page-locked for a GPU, whose driver would otherwise copy it again."""
+        if self._is_pinned:
+            return np.asarray(torch.empty(byte_count, dtype=torch.uint8, pin_memory=True))
+        # Unlike PyTorch, NumPy asks for huge pages.
+        return np.empty(byte_count, np.uint8)
+
+    def copy_to_host(self, stack: torch.Tensor) -> NDArray[np.uint8]:
+        """Return the bytes of a result of `copy_tokens`."""
+        if stack.is_cpu:
+            return np.asarray(stack)
+        memory = self.allocate_memory(stack.nbytes)
+        torch.from_numpy(memory).copy_(stack.view(-1))
+        return memory
 
     def split_memory(self, memory: NDArray[np.uint8], block_count: int) -> list[NDArray[np.uint8]]:
         """Return a buffer for each stack."""
@@ -72,7 +88,7 @@ class StateLayout:
                 (head_count * head_stride, head_count * head_stride, head_stride, width, 1),
             )
             if not sample.is_cpu:
-                stack = stack.to(sample.device)
+                stack = copy_to_device(stack, sample.device)
             tensors.update(zip(indices, stack.unbind(), strict=True))
         return [tensors[index] for index in range(len(tensors))]
 
@@ -80,3 +96,16 @@ class StateLayout:
         """Return a contiguous uint8 copy of `token_range` for each stack."""
         slices = [[tensors[index][:, :, token_range] for index in indices] for _, indices in self._stacks]
         return [torch.stack(each).contiguous().view(torch.uint8) for each in slices]
+
+
+def copy_to_device(stack: torch.Tensor, device: torch.device) -> torch.Tensor:
+    """Return a contiguous copy. After a partial hit, `stack` has a gap behind each head."""
+    result = torch.empty(stack.shape, dtype=stack.dtype, device=device)
+    if stack.is_contiguous():
+        return result.copy_(stack)
+    # `copy_` would first compact the whole stack into pageable memory.
+    heads = list(zip(result.flatten(0, 2), stack.flatten(0, 2), strict=True))
+    for index, (target, source) in enumerate(heads, 1):
+        # The last copy waits for the stream, so the caller may reuse the memory.
+        target.copy_(source, non_blocking=index < len(heads))
+    return result

@@ -140,7 +140,7 @@ class PrefixCache:
         boundaries. A restored and a cold run then give identical logits on the same hardware.
 
         Unless `exclusive_use` is set, `store` returns 0 for the result if another Python thread ran during
-        the computation. No native thread, device or other process may write the model's tensors meanwhile.
+        the computation. No native thread, device or other process may change the model meanwhile.
         """
         tokens = _copy_tokens(tokens)
         block_tokens = self.identity.block_tokens
@@ -156,7 +156,7 @@ class PrefixCache:
         # forward pass, which concatenates each layer's state into a new tensor.
         with self._lock:
             if self._memory.nbytes < byte_count:
-                self._memory = np.empty(byte_count, np.uint8)
+                self._memory = self._layout.allocate_memory(byte_count)
             cache, restored_blocks = self.restore(restorable_keys, timeout, memory=self._memory)
             activity = self._observe_threads()
             for start in range(restored_blocks * block_tokens, len(tokens), block_tokens):
@@ -184,8 +184,7 @@ class PrefixCache:
             self._check_unchanged()
             return self._create_cache(), 0
         if memory is None:
-            # Unlike PyTorch, NumPy asks for huge pages.
-            memory = np.empty(len(keys) * self.identity.block_bytes, np.uint8)
+            memory = self._layout.allocate_memory(len(keys) * self.identity.block_bytes)
         buffers = self._layout.split_memory(memory, len(keys))
         segments = self._layout.select_blocks(buffers, len(keys))
         # The check and the preparation overlap the transfer.
@@ -209,7 +208,7 @@ class PrefixCache:
             raise ValueError("prefill comes from a PrefixCache with another identity")
         if not keys:
             return 0
-        buffers = [(tensor if tensor.is_cpu else tensor.cpu()).numpy() for tensor in tensors]
+        buffers = list(map(self._layout.copy_to_host, tensors))
         if not self._layout.is_finite(buffers):
             self._status.record_bypass(NON_FINITE_STATUS)
             return 0
@@ -267,7 +266,7 @@ class PrefixCache:
             self._status.record_disabled(WEIGHTS_CHANGED)
             raise ValueError(
                 f"the model changed under model_version {self.identity.model_version!r}: its weights, "
-                "modules, hooks, configuration, precision, thread count or training mode differ; "
+                "modules, code, hooks, configuration, precision, thread count or training mode differ; "
                 "create a new PrefixCache"
             )
 
