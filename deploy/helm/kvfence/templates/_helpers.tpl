@@ -5,27 +5,49 @@ app.kubernetes.io/instance: {{ (index . 0).Release.Name }}
 app.kubernetes.io/component: {{ index . 1 }}
 {{- end }}
 
+{{/* The same with `commonLabels`, which must not enter a selector. */}}
+{{- define "kvfence.objectLabels" -}}
+{{ merge (include "kvfence.labels" . | fromYaml) ((index . 0).Values.commonLabels | default dict) | toYaml }}
+{{- end }}
+
+{{/* Takes the root context and a component name. */}}
+{{- define "kvfence.podMetadata" -}}
+{{- $values := get (index . 0).Values (index . 1) | default dict -}}
+labels: {{ merge (include "kvfence.objectLabels" . | fromYaml) ($values.podLabels | default dict) | toJson }}
+{{- with $values.podAnnotations }}
+annotations: {{ toJson . }}
+{{- end }}
+{{- end }}
+
 {{- define "kvfence.seedName" -}}
 {{ .Release.Name }}.{{ .Release.Namespace }}.svc
 {{- end }}
 
+{{/* Takes the root context and a component name. */}}
 {{- define "kvfence.podSettings" -}}
+{{- $values := get (index . 0).Values (index . 1) | default dict -}}
 automountServiceAccountToken: false
 # Service links would add KVFENCE_* variables for a Service named kvfence.
 enableServiceLinks: false
-{{- with .Values.image.pullSecrets }}
+{{- with (index . 0).Values.image.pullSecrets }}
 imagePullSecrets: {{ toJson . }}
 {{- end }}
-securityContext:
-  runAsNonRoot: true
-  runAsUser: 65532
-  fsGroup: 65532
-  seccompProfile:
-    type: RuntimeDefault
+{{- range $key := list "affinity" "nodeSelector" "tolerations" "priorityClassName" "serviceAccountName" }}
+{{- with get $values $key }}
+{{ $key }}: {{ toJson . }}
+{{- end }}
+{{- end }}
+{{- $security := dict "runAsNonRoot" true "runAsUser" 65532 "fsGroup" 65532 "seccompProfile" (dict "type" "RuntimeDefault") }}
+securityContext: {{ mergeOverwrite $security ($values.podSecurityContext | default dict) | toJson }}
 {{- end }}
 
 {{- define "kvfence.containerSettings" -}}
-image: {{ printf "%s:%s" .Values.image.repository (.Values.image.tag | default .Chart.AppVersion) | quote }}
+{{- $image := .Values.image }}
+{{- if $image.digest }}
+image: {{ printf "%s@%s" $image.repository $image.digest | quote }}
+{{- else }}
+image: {{ printf "%s:%s" $image.repository ($image.tag | default .Chart.AppVersion) | quote }}
+{{- end }}
 imagePullPolicy: {{ .Values.image.pullPolicy }}
 securityContext:
   allowPrivilegeEscalation: false
@@ -58,5 +80,23 @@ securityContext:
 {{- with .Values.tls.secretName }}
 - name: tls
   secret: {secretName: {{ quote . }}, defaultMode: 0440}
+{{- end }}
+{{- end }}
+
+{{/* The nodes' configuration file, or nothing if `tenants` has no limit. */}}
+{{- define "kvfence.tenantLimits" -}}
+{{- $tenants := .Values.tenants | default dict }}
+{{- range $key, $value := dict "default_tenant_quota" $tenants.defaultQuota "default_tenant_max_age" $tenants.defaultMaxAge }}
+{{- with $value }}
+{{ $key }} = {{ toJson . }}
+{{- end }}
+{{- end }}
+{{- range $table, $limits := dict "tenant_quota" $tenants.quotas "tenant_max_age" $tenants.maxAges "tenant_disk_quota" $tenants.diskQuotas }}
+{{- with $limits }}
+[{{ $table }}]
+{{- range $tenant, $limit := . }}
+{{ toJson $tenant }} = {{ toJson $limit }}
+{{- end }}
+{{- end }}
 {{- end }}
 {{- end }}

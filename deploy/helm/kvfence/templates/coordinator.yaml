@@ -1,10 +1,11 @@
 {{- if not .Values.membershipUrl }}
 {{- $labels := include "kvfence.labels" (list . "coordinator") }}
+{{- $objectLabels := include "kvfence.objectLabels" (list . "coordinator") }}
 apiVersion: v1
 kind: Service
 metadata:
   name: {{ .Release.Name }}-coordinator
-  labels: {{- $labels | nindent 4 }}
+  labels: {{- $objectLabels | nindent 4 }}
 spec:
   selector: {{- $labels | nindent 4 }}
   ports:
@@ -15,17 +16,16 @@ apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ .Release.Name }}-coordinator
-  labels: {{- $labels | nindent 4 }}
+  labels: {{- $objectLabels | nindent 4 }}
 spec:
   serviceName: {{ .Release.Name }}-coordinator
   replicas: 1
   selector:
     matchLabels: {{- $labels | nindent 6 }}
   template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
+    metadata: {{- include "kvfence.podMetadata" (list . "coordinator") | nindent 6 }}
     spec:
-      {{- include "kvfence.podSettings" . | nindent 6 }}
+      {{- include "kvfence.podSettings" (list . "coordinator") | nindent 6 }}
       containers:
         - name: coordinator
           {{- include "kvfence.containerSettings" . | nindent 10 }}
@@ -38,9 +38,8 @@ spec:
           readinessProbe:
             tcpSocket: {port: membership}
             periodSeconds: 2
-          resources:
-            requests: {cpu: 250m, memory: 256Mi}
-            limits: {memory: 256Mi}
+          {{- $resources := dict "requests" (dict "cpu" "250m" "memory" "256Mi") "limits" (dict "memory" "256Mi") }}
+          resources: {{ mergeOverwrite $resources (dig "resources" dict (.Values.coordinator | default dict)) | toJson }}
           volumeMounts: {{- include "kvfence.volumeMounts" . | nindent 12 }}
       volumes: {{- include "kvfence.volumes" . | nindent 8 }}
 {{- end }}

@@ -4,7 +4,7 @@ apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:
   name: {{ .Release.Name }}
-  labels: {{ merge (fromYaml $labels) .Values.podMonitor.labels | toJson }}
+  labels: {{ merge (include "kvfence.objectLabels" (list . "node") | fromYaml) .Values.podMonitor.labels | toJson }}
 spec:
   selector:
     matchLabels: {{- $labels | nindent 6 }}
