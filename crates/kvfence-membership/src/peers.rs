@@ -66,7 +66,8 @@ mod tests {
     async fn check_server(response: &[u8]) -> Result<PeerReply, NetError> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string().into();
-        let request = PeerRequest::CheckAddress { incarnation: 1, checker: 2 };
+        let request =
+            PeerRequest::CheckAddress { incarnation: 1, checker: 2, generation: Default::default() };
         let (call, security) =
             (PeerCall { address, request, sent_at: Timestamp::ZERO }, ClientSecurity::default());
         let serve = async {

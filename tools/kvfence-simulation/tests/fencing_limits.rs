@@ -1,4 +1,4 @@
-//! What still holds outside the assumptions of fencing, and expected failures for what could hold too.
+//! What still holds outside the assumptions of fencing.
 //! `journal/control-plane.md` and `journal/redesign-review.md` have the arguments.
 
 mod support;
@@ -54,7 +54,6 @@ fn running_client_that_reaches_only_a_frozen_node_gets_no_purged_block() {
 
 /// The first node is silent for 3 s, and a revert undoes its next heartbeat before any other node has read it.
 #[test]
-#[should_panic(expected = "known issue")]
 fn revert_of_one_heartbeat_removes_no_node_during_its_lease() {
     for mut cluster in start_clusters_with(&[4], create_strict_settings) {
         let (host, others) = (cluster.hosts[0], cluster.hosts[1..].to_vec());
@@ -65,7 +64,7 @@ fn revert_of_one_heartbeat_removes_no_node_during_its_lease() {
         cluster.world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], HOUR));
         cluster.apply_fault(Fault::RevertStore, SECOND * 10);
         let is_violated = cluster.world.get_violations().contains(&Violation::LeaseAfterRemoval);
-        assert!(!is_violated, "known issue: a removed node has a lease");
+        assert!(!is_violated, "a removed node has a lease");
     }
 }
 

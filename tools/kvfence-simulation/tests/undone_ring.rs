@@ -45,6 +45,8 @@ fn undo_ring(seed: u64) -> (Cluster, usize) {
     let (hosts, epochs) = (cluster.hosts.clone(), cluster.list_serving_epochs());
     cluster.world.inject_fault(Fault::Cut(vec![hosts[0]], vec![STORE_HOST], SECOND * 14));
     cluster.apply_fault(Fault::Cut(hosts[1..3].to_vec(), vec![STORE_HOST], SECOND * 3), SECOND * 6);
+    // An address check would tell the others of a heartbeat that the restore undoes.
+    cluster.world.inject_fault(Fault::BlockAddress(hosts[3], SECOND * 8));
     cluster.apply_fault(Fault::Cut(hosts[1..3].to_vec(), vec![STORE_HOST], SECOND * 8), SECOND / 10);
     cluster.world.inject_fault(Fault::SaveSnapshot);
     cluster.world.inject_fault(Fault::AdvanceRevision(UNDONE_REVISION_COUNT));

@@ -94,7 +94,7 @@ impl LeaseKeeper {
 
     /// Returns the time of the next promise requests, unless a heartbeat renews the lease before it.
     pub fn get_round_time(&self) -> Option<Timestamp> {
-        let first_round_at = self.renewed_at + self.timing.heartbeat_interval() * 2;
+        let first_round_at = self.renewed_at + self.timing.max_regular_silence();
         (!self.timing.outage_limit.is_zero()).then_some(first_round_at.max(self.next_round_at))
     }
 

@@ -32,6 +32,8 @@ struct Peer {
     previous_revision: u64,
     /// Whether the last result had the key.
     is_current: bool,
+    /// The number of a heartbeat that the node itself has reported as acknowledged, and the receipt of that report.
+    report: Option<(u64, Timestamp)>,
 }
 
 /// A member that can vote.
@@ -89,6 +91,7 @@ impl Monitor {
                 revision: 0,
                 previous_revision: 0,
                 is_current: true,
+                report: None,
             };
             let peer = self.peers.entry(incarnation).or_insert(new_peer);
             let get_sequence = |heartbeat: &Stored<Heartbeat>| heartbeat.value.sequence;
@@ -99,6 +102,31 @@ impl Monitor {
             peer.revision = heartbeat.map_or(0, get_write_revision);
             (peer.heartbeat, peer.is_current) = (heartbeat.cloned(), true);
         }
+    }
+
+    /// Records that `incarnation` has reported the heartbeat with `sequence` as acknowledged. If this node has not read that
+    /// one, it restarts the timer, and returns the silence until then.
+    pub fn record_report(&mut self, incarnation: u64, sequence: u64, now: Timestamp) -> Option<Duration> {
+        let peer = self.peers.get_mut(&incarnation)?;
+        (peer.heartbeat.as_ref()?.value.sequence < sequence).then(|| {
+            peer.report = Some((sequence, now));
+            now.duration_since(std::mem::replace(&mut peer.silent_since, now))
+        })
+    }
+
+    /// Whether `heartbeats`, from a read that was sent at `sent_at`, lack one that its node had reported before. The store
+    /// has then been reverted, or that node uses another copy of it.
+    pub fn detects_lost_heartbeat(
+        &self,
+        heartbeats: &BTreeMap<u64, Stored<Heartbeat>>,
+        sent_at: Timestamp,
+    ) -> bool {
+        heartbeats.iter().any(|(incarnation, stored)| {
+            let report = self.peers.get(incarnation).and_then(|peer| peer.report);
+            report.is_some_and(|(sequence, received_at)| {
+                received_at < sent_at && stored.value.sequence < sequence
+            })
+        })
     }
 
     /// Keeps the timers for a new epoch. Revisions from before it may be of another history.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::purge_history::CompletionAges;
-use crate::ring::Epoch;
+use crate::ring::{Epoch, Generation};
 use crate::time::Timestamp;
 
 /// A message from one node to another.
@@ -28,12 +28,15 @@ pub enum PeerRequest {
         incarnation: u64,
         /// The sender's incarnation.
         checker: u64,
+        /// The sender's generation.
+        generation: Generation,
     },
-    /// Asks a peer to send a [`PeerRequest::CheckAddress`] to a node that has left as unreachable.
+    /// Asks a peer to send a [`PeerRequest::CheckAddress`] to a node that has left as unreachable, or whose heartbeat
+    /// has ended a silence.
     RequestCheck {
         /// The sender's advertised address.
         address: Arc<str>,
-        /// The incarnation under which the sender left.
+        /// The sender's last incarnation.
         incarnation: u64,
     },
     /// Asks an older member for [`PeerReply::CompletionAges`].
@@ -51,9 +54,14 @@ pub enum PeerReply {
     /// The process at the checked address does not have the incarnation.
     Absent,
     /// The checked address leads to the member.
-    Reached,
+    Reached {
+        /// The number of its last acknowledged heartbeat, or 0 without an epoch. A store that has a lower one afterwards has lost a write.
+        sequence: u64,
+    },
     /// What a member with a lease knows. A joiner can then accept state from before its own start.
     CompletionAges(CompletionAges),
+    /// The peer's store has lost writes of the checker's generation. If the checker's has not, it is another copy.
+    GenerationEnded,
 }
 
 /// A request that the driver sends and then passes back with its reply.

@@ -12,7 +12,7 @@ use super::peer::{PeerCall, PeerRequest};
 use super::records::AddressReport;
 use super::timing::Timing;
 use crate::limits::MAX_MEMBER_COUNT;
-use crate::ring::{Member, MemberState};
+use crate::ring::{Epoch, Member, MemberState};
 use crate::time::Timestamp;
 
 /// A peer reports an address after this many consecutive checks have failed.
@@ -132,7 +132,8 @@ impl AddressChecks {
 }
 
 fn build_check(member: &Member, checker: u64, now: Timestamp) -> PeerCall {
-    let request = PeerRequest::CheckAddress { incarnation: member.epoch.incarnation, checker };
+    let Epoch { incarnation, generation, .. } = member.epoch;
+    let request = PeerRequest::CheckAddress { incarnation, checker, generation };
     PeerCall { address: member.address.clone(), request, sent_at: now }
 }
 

@@ -37,6 +37,10 @@ impl RollbackDetector {
         is_rolled_back
     }
 
+    pub fn is_rolled_back(&self, generation: Generation) -> bool {
+        self.generations.iter().any(|highest| highest.generation == generation && highest.store == u64::MAX)
+    }
+
     /// Records other evidence that `generation` has lost a write.
     pub fn record_rollback(&mut self, generation: Generation) {
         self.observe_revisions(generation, u64::MAX, u64::MAX);

@@ -32,6 +32,11 @@ impl Timing {
         self.member_timeout / 6
     }
 
+    /// The time without a heartbeat that shows that a node has missed one.
+    pub fn max_regular_silence(&self) -> Duration {
+        self.heartbeat_interval() * 2
+    }
+
     /// The time after which a driver abandons a transaction or a peer call.
     pub fn request_timeout(&self) -> Duration {
         self.member_timeout / 6

@@ -25,16 +25,21 @@ impl Machine {
                 process.counters.promise_count += u64::from(is_granted);
                 if is_granted { PeerReply::Promised } else { PeerReply::Declined }
             }
-            PeerRequest::CheckAddress { incarnation, checker } => {
+            PeerRequest::CheckAddress { generation, .. } if process.rollbacks.is_rolled_back(generation) => {
+                PeerReply::GenerationEnded
+            }
+            PeerRequest::CheckAddress { incarnation, checker, .. } => {
+                let mut sequence = 0;
                 if let Role::Member(member) = &mut self.role {
                     member.record_contact(now);
+                    sequence = member.get_stored_sequence();
                 }
                 if incarnation != process.incarnations.get_last() {
                     return PeerReply::Absent;
                 }
                 process.own_address.record_check(checker, now);
                 process.own_address.end_exclusion();
-                PeerReply::Reached
+                PeerReply::Reached { sequence }
             }
             PeerRequest::GetCompletionAges => match &self.role {
                 Role::Member(member) if now < member.get_end_time() => {
@@ -43,8 +48,11 @@ impl Machine {
                 _ => PeerReply::Declined,
             },
             PeerRequest::RequestCheck { ref address, incarnation } => {
-                let request =
-                    PeerRequest::CheckAddress { incarnation, checker: process.incarnations.get_last() };
+                let request = PeerRequest::CheckAddress {
+                    incarnation,
+                    checker: process.incarnations.get_last(),
+                    generation: generation.unwrap_or_default(),
+                };
                 process.outputs.push_back(Output::CallPeer(PeerCall {
                     address: address.clone(),
                     request,

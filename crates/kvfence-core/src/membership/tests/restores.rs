@@ -128,7 +128,8 @@ fn restore_that_undoes_one_heartbeat_removes_no_node_during_its_lease() {
     let timing = Timing { outage_limit: Duration::ZERO, ..Timing::default() };
     let mut cluster = Cluster { timing, ..Cluster::default() }.start(2);
     let epoch = cluster.nodes[0].lease.unwrap().epoch;
-    cluster.nodes[0].reaches_store = false;
+    // Only the store error shows the restore, because no address check reports the heartbeat.
+    (cluster.nodes[0].reaches_store, cluster.nodes[0].is_reachable) = (false, false);
     cluster.run_for(SECOND * 4);
     let (snapshot, lease) = (cluster.store.clone(), cluster.nodes[0].lease);
     (cluster.nodes[0].reaches_store, cluster.nodes[1].is_running) = (true, false);
@@ -151,14 +152,43 @@ fn node_that_has_seen_a_wipe_gives_no_promise_for_the_old_generation() {
     assert_eq!(cluster.nodes[0].lease, None);
 }
 
-/// The nodes reach each other, so they could notice that their heartbeats go to different stores.
 #[test]
-#[should_panic(expected = "known issue")]
 fn node_on_a_copy_of_the_store_stops_once_its_peers_have_removed_it() {
     let mut cluster = Cluster::default().start(2);
     let epoch = cluster.nodes[0].lease.unwrap().check(cluster.now).unwrap().epoch;
     cluster.nodes[0].second_store = Some(cluster.store.clone());
     cluster.run_for(SECOND * 30);
     assert!(!cluster.read_ring().contains_epoch(&epoch) && cluster.read_ring().lost_epochs.is_empty());
-    assert!(!cluster.list_serving_epochs().contains(&epoch), "known issue: a removed epoch serves");
+    assert!(!cluster.list_serving_epochs().contains(&epoch));
+}
+
+#[test]
+fn node_that_is_cut_off_while_its_peers_find_a_copy_of_the_store_learns_of_it_from_them() {
+    let mut cluster = Cluster::default().start(3);
+    let epoch = cluster.nodes[0].lease.unwrap().epoch;
+    cluster.nodes[0].second_store = Some(cluster.store.clone());
+    cluster.nodes[1..].iter_mut().for_each(|node| node.is_reachable = false);
+    cluster.wait_until(SECOND * 6, |cluster| cluster.list_serving_epochs() == [epoch].into());
+    cluster.nodes[1..].iter_mut().for_each(|node| node.is_reachable = true);
+    cluster.wait_until(SECOND * 4, |cluster| !cluster.list_serving_epochs().contains(&epoch));
+}
+
+#[test]
+fn generation_ends_on_both_copies_of_the_store_before_either_has_a_new_member() {
+    for (node_count, delay) in
+        [2, 3, 20].into_iter().flat_map(|count| (0..6).map(move |delay| (count, delay)))
+    {
+        let mut cluster = Cluster::default().start(node_count);
+        cluster.run_for(SECOND / 2 * delay);
+        let (ring, epochs) = (cluster.read_ring(), cluster.list_serving_epochs());
+        cluster.nodes[0].second_store = Some(cluster.store.clone());
+        cluster.wait_until(SECOND * 7, |cluster| {
+            let serving = cluster.list_serving_epochs();
+            assert!(
+                serving.is_subset(&epochs)
+                    && cluster.read_rings().iter().all(|each| each.members.is_empty() || *each == ring)
+            );
+            serving.is_empty()
+        });
+    }
 }

@@ -53,7 +53,7 @@ impl Member {
 
     /// Reports the members that send heartbeats and fail their address checks. A silent one is removed instead.
     fn plan_address_reports(&mut self, process: &Process, now: Timestamp) -> Vec<Transaction> {
-        let (monitor, max_silence) = (&self.view.monitor, process.config.timing.heartbeat_interval() * 2);
+        let (monitor, max_silence) = (&self.view.monitor, process.config.timing.max_regular_silence());
         let reports = self.address_checks.take_reports().filter_map(|(incarnation, cause)| {
             let heartbeat = monitor
                 .find_heartbeat(incarnation)

@@ -10,6 +10,7 @@ use crate::membership::keys;
 use crate::membership::machine::process::{Goal, Process};
 use crate::membership::member_state::{StepInputs, find_lowest_progress, find_next_state};
 use crate::membership::monitor::HeartbeatSelection;
+use crate::membership::peer::{PeerCall, PeerRequest};
 use crate::membership::purge_completion::FinalWaits;
 use crate::membership::purge_log::PurgeLog;
 use crate::membership::records::{
@@ -204,6 +205,9 @@ impl Member {
             self.view.monitor.restart_lost_timers();
         }
         self.heartbeat_revision = result.revision;
+        if now >= process.heartbeat_at + process.config.timing.max_regular_silence() {
+            self.request_checks(process, now);
+        }
         self.lease.renew_by_heartbeat(sent_at, result.revision, now);
         self.apply_purges(snapshot, process, now)?;
         self.schedule.interval =
@@ -224,16 +228,39 @@ impl Member {
         self.check_own_standing(snapshot, process, now)
     }
 
-    /// Reads the member's own keys. The epoch ends if they are absent, lost or outdated.
+    /// Has the removers ask for the number of the last heartbeat. If a revert of the store undoes it, they could otherwise
+    /// vote before their next regular check.
+    fn request_checks(&self, process: &mut Process, now: Timestamp) {
+        let request = PeerRequest::RequestCheck {
+            address: process.config.address.clone(),
+            incarnation: self.epoch.incarnation,
+        };
+        let removers = self.view.removers.iter().filter(|_| self.view.is_store_restorable());
+        let calls = removers.map(|remover| PeerCall {
+            address: remover.address.clone(),
+            request: request.clone(),
+            sent_at: now,
+        });
+        process.outputs.extend(calls.map(Output::CallPeer));
+    }
+
+    /// Reads the member's own keys. The epoch ends if they are absent, lost or outdated, or if the store has lost any
+    /// write that the member knows of.
     fn adopt_record(
         &mut self,
         snapshot: &Snapshot,
         store_revision: u64,
         process: &mut Process,
     ) -> Result<(), EpochEnd> {
-        let (generation, version) = (self.epoch.generation, snapshot.version.as_ref().ok_or(EpochEnd)?);
+        let generation = self.epoch.generation;
+        let Some(version) = &snapshot.version else {
+            process.rollbacks.record_rollback(generation);
+            return Err(EpochEnd);
+        };
         let stored = snapshot.heartbeats.get(&self.epoch.incarnation);
-        if stored.is_some_and(|stored| stored.value.sequence < self.record.heartbeat.value.sequence) {
+        if stored.is_some_and(|stored| stored.value.sequence < self.record.heartbeat.value.sequence)
+            || self.view.monitor.detects_lost_heartbeat(&snapshot.heartbeats, self.schedule.sent_at)
+        {
             process.rollbacks.record_rollback(generation);
         }
         if process.rollbacks.observe_revisions(generation, store_revision, version.entry.modify_revision) {

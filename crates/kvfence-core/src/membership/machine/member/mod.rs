@@ -254,13 +254,21 @@ impl Member {
                 self.lease.record_promise(*remover, call.sent_at, now);
                 self.publish_lease(process);
             }
+            (&PeerRequest::CheckAddress { generation, .. }, PeerReply::GenerationEnded) => {
+                // The result of the next heartbeat ends the epoch.
+                process.rollbacks.record_rollback(generation);
+                self.request_heartbeat();
+            }
             (PeerRequest::CheckAddress { incarnation, .. }, PeerReply::Absent) => {
                 self.address_checks.record_cause(*incarnation, "another process answers at the address");
             }
             (PeerRequest::CheckAddress { incarnation, .. }, _) => {
                 self.address_checks.record_success(*incarnation, now);
-                if reply == PeerReply::Reached {
+                if let PeerReply::Reached { sequence } = reply {
                     self.address_checks.record_arrival(*incarnation);
+                    // Other nodes may be about to remove a silent member, so its report is compared with the store at once.
+                    let silence = self.view.monitor.record_report(*incarnation, sequence, now);
+                    self.schedule.is_urgent |= silence >= Some(process.config.timing.max_regular_silence());
                 }
             }
             _ => {}
@@ -271,6 +279,11 @@ impl Member {
         if let PeerRequest::CheckAddress { incarnation, .. } = call.request {
             self.address_checks.record_cause(incarnation, cause);
         }
+    }
+
+    /// Returns the number of the last heartbeat that the member has found in the store.
+    pub fn get_stored_sequence(&self) -> u64 {
+        self.record.heartbeat.value.sequence
     }
 
     pub fn record_contact(&mut self, now: Timestamp) {
