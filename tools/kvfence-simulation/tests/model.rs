@@ -24,7 +24,7 @@ enum Defect {
     DeleteUnconditionally,
     VoteDuringPromise,
     PromiseAfterVote,
-    RemoveWithOneVote,
+    RemoveWithOneVoteLess,
     ServePastOutageLimit,
     PurgeWithoutConfirmation,
     PurgeWithoutFinalWait,
@@ -170,11 +170,8 @@ impl Protocol {
                 require(has_record && std::mem::take(&mut remover.has_pending_write))?;
                 remover.is_vote_stored = true;
                 let needs_no_votes = !self.has_promises || remover.silent_ticks >= OUTAGE_LIMIT;
-                let quorum = if self.has_defect(Defect::RemoveWithOneVote) {
-                    1
-                } else {
-                    get_vote_quorum(self.remover_count)
-                };
+                let quorum = get_vote_quorum(self.remover_count)
+                    - usize::from(self.has_defect(Defect::RemoveWithOneVoteLess));
                 state.is_removed = needs_no_votes || count_votes(state) >= quorum;
             }
             Action::RecordPurge => {
@@ -322,6 +319,20 @@ fn purge_holds_with_promises() {
     check_remover_counts(Event::Purge);
 }
 
+/// The model's other rules do not depend on the number of removers.
+#[test]
+fn promises_suffice_exactly_if_the_other_removers_are_no_vote_quorum() {
+    for remover_count in 1..=8 {
+        let removers = Vec::from_iter(0..remover_count);
+        for mask in 0..1_u32 << remover_count {
+            let time =
+                find_quorum_time(&removers, |index| (mask & 1 << index != 0).then_some(Timestamp::ZERO));
+            let other_count = removers.len() - mask.count_ones() as usize;
+            assert_eq!(time.is_some(), other_count < get_vote_quorum(removers.len()));
+        }
+    }
+}
+
 #[test]
 fn purge_holds_without_promises() {
     assert_properties(Protocol { remover_count: 2, has_promises: false, event: Event::Purge, defect: None });
@@ -334,7 +345,8 @@ fn each_defect_has_a_counterexample() {
         (Defect::DeleteUnconditionally, Event::Purge, 1, FENCING),
         (Defect::VoteDuringPromise, Event::Purge, 1, FENCING),
         (Defect::PromiseAfterVote, Event::Purge, 1, FENCING),
-        (Defect::RemoveWithOneVote, Event::Purge, 3, FENCING),
+        (Defect::RemoveWithOneVoteLess, Event::Purge, 2, FENCING),
+        (Defect::RemoveWithOneVoteLess, Event::Purge, 3, FENCING),
         (Defect::ServePastOutageLimit, Event::OutageLimit, 1, FENCING),
         (Defect::PurgeWithoutConfirmation, Event::Purge, 1, PURGE),
         (Defect::PurgeWithoutFinalWait, Event::Purge, 1, PURGE),

@@ -10,10 +10,10 @@ use super::timing::MAX_MEMBER_TIMEOUT;
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::time::Timestamp;
 
-/// Returns the number of votes that remove a node with `remover_count` removers. Two votes let a
-/// cluster of four or more nodes lose one during an outage.
+/// Returns the number of votes that remove a node with `remover_count` removers: a majority of them. Promises from half of
+/// them then prevent that, so both quorums survive the loss of any minority of the node and its removers together.
 pub fn get_vote_quorum(remover_count: usize) -> usize {
-    if remover_count < 3 { 1 } else { 2 }
+    remover_count / 2 + 1
 }
 
 /// Returns the latest time since which a promise quorum of `removers` has promised.

@@ -160,8 +160,8 @@ fn member_timeout_above_the_maximum_is_lowered() {
 fn replaced_remover_list_counts_until_a_restore_of_it_would_leave_no_voter() {
     for (delay, is_epoch_kept) in [(SECOND * 4, false), (SECOND * 8, true)] {
         let mut cluster = Cluster::default().start(3);
-        cluster.nodes[2].is_running = false;
-        cluster.wait_until(SECOND * 9, |cluster| cluster.nodes[0].ring.members.len() == 2);
+        cluster.nodes[1..].iter_mut().for_each(|node| node.is_running = false);
+        cluster.wait_until(SECOND * 11, |cluster| cluster.nodes[0].ring.members.len() == 1);
         cluster.run_for(delay);
         cluster.set_store_reachable(false);
         cluster.run_for(SECOND * 10);
