@@ -134,6 +134,8 @@ pub struct Ring {
     pub lost_epochs: Vec<Epoch>,
     /// How chains are split into runs that share a node.
     pub run_layout: RunLayout,
+    /// Whether the membership store cannot be restored, so that it issues each revision of the generation only once.
+    pub is_history_linear: bool,
 }
 
 impl Ring {

@@ -60,6 +60,14 @@ impl Writer {
         self.cluster.apply_fault(Fault::Purge(self.cluster.hosts[0], scope), SETTLING_TIME);
     }
 
+    fn restart_all_nodes(&mut self) {
+        for host in self.cluster.hosts.clone() {
+            self.cluster.world.inject_fault(Fault::Leave(host));
+        }
+        self.cluster.world.run_for(SETTLING_TIME);
+        self.restart_nodes_in_turn();
+    }
+
     fn restart_nodes_in_turn(&mut self) {
         for host in self.cluster.hosts.clone() {
             self.cluster.apply_fault(Fault::Restart(host), SETTLING_TIME);
@@ -242,11 +250,7 @@ fn state_that_is_older_than_its_client_and_a_node_is_accepted() {
 fn store_after_start_without_a_surviving_node(settings: Settings) -> usize {
     let mut writer = Writer::start_with(0, settings);
     let state_time = writer.read_clock();
-    for host in writer.cluster.hosts.clone() {
-        writer.cluster.world.inject_fault(Fault::Leave(host));
-    }
-    writer.cluster.world.run_for(SETTLING_TIME);
-    writer.restart_nodes_in_turn();
+    writer.restart_all_nodes();
     let block_count = writer.store_prompt(state_time);
     assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT);
     block_count
@@ -260,10 +264,19 @@ fn state_from_before_a_start_without_a_surviving_node_is_refused() {
 
 /// A coordinator cannot be restored, so it has every purge of its generation.
 #[test]
-#[should_panic(expected = "known issue")]
 fn state_from_before_a_restart_of_all_nodes_of_a_new_coordinator_is_accepted() {
     let block_count = store_after_start_without_a_surviving_node(Settings::new(3));
-    assert_eq!(block_count, BLOCK_COUNT, "known issue: the state is refused");
+    assert_eq!(block_count, BLOCK_COUNT);
+}
+
+#[test]
+fn state_from_before_a_purge_and_a_restart_of_all_nodes_of_a_new_coordinator_is_refused() {
+    let mut writer = Writer::start_with(0, Settings::new(3));
+    let state_time = writer.read_clock();
+    writer.purge_tenant("acme");
+    let later_time = writer.read_clock();
+    writer.restart_all_nodes();
+    assert_eq!([state_time, later_time].map(|time| writer.store_prompt(time)), [0, BLOCK_COUNT]);
 }
 
 #[test]

@@ -1,19 +1,19 @@
 //! The purges that a node knows, in the form in which its data path asks for them.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::records::{PurgePosition, PurgeScope};
+use super::records::{PurgePosition, PurgeScope, encode_value};
 use super::timing::MIN_MEMBER_TIMEOUT;
 use crate::identity::Namespace;
 use crate::lease::subtract_drift_margin;
 use crate::time::Timestamp;
 use crate::write_admission::{Completion, LastPurge};
 
-/// The number of purges that the membership store and a [`PurgeHistory`] keep.
+/// The number of purges that the membership store keeps. A [`PurgeHistory`] also keeps the last earlier one of as many scopes.
 pub const MAX_RETAINED_PURGE_COUNT: usize = 4096;
 
 /// When a node learned of a purge and of its completion.
@@ -39,13 +39,27 @@ pub struct CompletionAges {
     position: PurgePosition,
     /// Ascending sequence numbers, each with the age of the completion of the purges through it.
     ages: Vec<(u64, Duration)>,
+    /// The last purge whose scope the member does not know.
+    base_sequence: u64,
+    /// Ascending sequence numbers after that one, each with its [`hash_scope`]. The last purge of each scope is among them.
+    scopes: Vec<(u64, u64)>,
+}
+
+/// A collision only makes a purge cover one more scope.
+fn hash_scope(tenant: &str, model_version: Option<&str>) -> u64 {
+    let hash = blake3::hash(&encode_value(&(tenant, model_version)));
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// The purge log as one epoch has read it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PurgeHistory {
-    /// Stands for all purges before `purges`, and for those of other histories of the store. It covers every scope.
+    /// Stands for all purges before `dropped`, and for those of other histories of the store. It covers every scope.
     base: PurgeTimes,
+    /// Of the purges between `base` and `purges`, the last one of each scope, with its [`hash_scope`].
+    dropped: VecDeque<(PurgeTimes, u64)>,
+    /// The last purge before `purges`.
+    last_dropped: PurgePosition,
     purges: VecDeque<(PurgeTimes, PurgeScope)>,
     /// The sequence numbers of each tenant's `purges`, in their order.
     sequences: HashMap<Arc<str>, VecDeque<u64>>,
@@ -60,7 +74,11 @@ impl PurgeHistory {
         let min_age =
             if base.sequence == 0 { subtract_drift_margin(MIN_MEMBER_TIMEOUT) } else { Duration::ZERO };
         let read_at = Timestamp::from_origin(now.duration_since(Timestamp::ZERO).saturating_sub(min_age));
-        Self { base: PurgeTimes { position: base, read_at, completion }, ..Self::default() }
+        Self {
+            base: PurgeTimes { position: base, read_at, completion },
+            last_dropped: base,
+            ..Self::default()
+        }
     }
 
     /// Adds the log's next purge.
@@ -75,16 +93,34 @@ impl PurgeHistory {
         if self.purges.len() > MAX_RETAINED_PURGE_COUNT
             && let Some((times, scope)) = self.purges.pop_front()
         {
-            self.base = times;
+            let scope_hash = hash_scope(&scope.tenant, scope.model_version.as_deref());
+            self.dropped.retain(|(_, other)| *other != scope_hash);
+            self.last_dropped = times.position;
+            self.dropped.push_back((times, scope_hash));
+            self.limit_dropped();
             self.sequences.get_mut(&scope.tenant).and_then(VecDeque::pop_front);
             self.sequences.retain(|_, sequences| !sequences.is_empty());
         }
     }
 
+    fn limit_dropped(&mut self) {
+        let excess_count = self.dropped.len().saturating_sub(MAX_RETAINED_PURGE_COUNT);
+        self.base = self.dropped.drain(..excess_count).next_back().map_or(self.base, |(times, _)| times);
+    }
+
+    fn iterate_newest_first(&self) -> impl Iterator<Item = &PurgeTimes> {
+        let dropped = self.dropped.iter().rev().map(|(times, _)| times);
+        self.purges.iter().rev().map(|(times, _)| times).chain(dropped).chain([&self.base])
+    }
+
+    fn iterate_newest_first_mut(&mut self) -> impl Iterator<Item = &mut PurgeTimes> {
+        let dropped = self.dropped.iter_mut().rev().map(|(times, _)| times);
+        self.purges.iter_mut().rev().map(|(times, _)| times).chain(dropped).chain([&mut self.base])
+    }
+
     /// Records that the purges through `sequence` are complete, which a ring with `revision` shows.
     pub fn record_completion(&mut self, sequence: u64, revision: u64, now: Timestamp) {
-        let newest_first = self.purges.iter_mut().rev().map(|(times, _)| times).chain([&mut self.base]);
-        let covered = newest_first.skip_while(|times| times.position.sequence > sequence);
+        let covered = self.iterate_newest_first_mut().skip_while(|times| times.position.sequence > sequence);
         for times in covered.take_while(|times| times.completion.is_none()) {
             times.completion = Some((now, Completion { age: Duration::ZERO, revision }));
         }
@@ -92,7 +128,7 @@ impl PurgeHistory {
 
     /// Returns the position of the newest purge.
     pub fn get_last_position(&self) -> PurgePosition {
-        self.purges.back().map_or(self.base, |(times, _)| *times).position
+        self.purges.back().map_or(self.last_dropped, |(times, _)| times.position)
     }
 
     /// Returns what a writer must know about the last purge of `namespace`.
@@ -103,14 +139,20 @@ impl PurgeHistory {
 
     /// The epoch must have a lease at `now`, so that no purge has returned without it.
     pub(super) fn describe_completions(&self, now: Timestamp) -> CompletionAges {
-        let newest_first = self.purges.iter().rev().map(|(times, _)| times).chain([&self.base]);
         let mut ages = Vec::from_iter(
-            newest_first
+            self.iterate_newest_first()
                 .filter_map(|times| Some((times.position.sequence, times.describe_completion(now)?.age))),
         );
         ages.dedup_by_key(|(_, age)| *age);
         ages.reverse();
-        CompletionAges { position: self.get_last_position(), ages }
+        let retained = self
+            .purges
+            .iter()
+            .map(|(times, scope)| (*times, hash_scope(&scope.tenant, scope.model_version.as_deref())));
+        let scopes =
+            self.dropped.iter().copied().chain(retained).map(|(times, hash)| (times.position.sequence, hash));
+        let base_sequence = self.base.position.sequence;
+        CompletionAges { position: self.get_last_position(), ages, base_sequence, scopes: scopes.collect() }
     }
 
     /// Raises the ages of the completions to those that a peer has sent before `now`. Returns `false`, and changes
@@ -119,13 +161,34 @@ impl PurgeHistory {
         if !self.contains_position(peer.position) {
             return false;
         }
-        for times in self.purges.iter_mut().map(|(times, _)| times).chain([&mut self.base]) {
+        self.inherit_scopes(peer);
+        for times in self.iterate_newest_first_mut() {
             let index = peer.ages.partition_point(|(sequence, _)| *sequence < times.position.sequence);
             if let Some((own, (_, age))) = times.describe_completion(now).zip(peer.ages.get(index)) {
                 times.completion = Some((now, Completion { age: own.age.max(*age), ..own }));
             }
         }
         true
+    }
+
+    /// Replaces `base` by the purges that `peer` knows in its place. They keep the times of `base`.
+    fn inherit_scopes(&mut self, peer: &CompletionAges) {
+        let base = self.base;
+        if peer.base_sequence >= base.position.sequence {
+            return;
+        }
+        // The nonce of a dropped purge is not compared.
+        let build_times = |sequence| PurgeTimes { position: PurgePosition { sequence, nonce: 0 }, ..base };
+        let mut known: HashSet<u64> = self.dropped.iter().map(|(_, hash)| *hash).collect();
+        for &(sequence, hash) in
+            peer.scopes.iter().rev().filter(|(sequence, _)| *sequence <= base.position.sequence)
+        {
+            if known.insert(hash) {
+                self.dropped.push_front((build_times(sequence), hash));
+            }
+        }
+        self.base = build_times(peer.base_sequence);
+        self.limit_dropped();
     }
 
     /// Returns whether a purge after `position` covers `namespace`, or `None` if `position` is unknown. A
@@ -136,11 +199,12 @@ impl PurgeHistory {
     }
 
     fn contains_position(&self, position: PurgePosition) -> bool {
-        self.get_purge(position.sequence).map_or(self.base, |(times, _)| *times).position == position
+        self.get_purge(position.sequence).map_or(self.last_dropped, |(times, _)| times.position) == position
     }
 
     fn get_purge(&self, sequence: u64) -> Option<&(PurgeTimes, PurgeScope)> {
-        self.purges.get(usize::try_from(sequence.checked_sub(self.base.position.sequence + 1)?).ok()?)
+        self.purges
+            .get(usize::try_from(sequence.checked_sub(self.purges.front()?.0.position.sequence)?).ok()?)
     }
 
     fn find_last_purge(&self, namespace: &Namespace) -> PurgeTimes {
@@ -149,7 +213,14 @@ impl PurgeHistory {
         let last = purges.find(|(_, scope)| {
             scope.model_version.as_ref().is_none_or(|version| *version == namespace.model_version)
         });
-        last.map_or(self.base, |(times, _)| *times)
+        last.map(|(times, _)| *times).or_else(|| self.find_last_dropped_purge(namespace)).unwrap_or(self.base)
+    }
+
+    fn find_last_dropped_purge(&self, namespace: &Namespace) -> Option<PurgeTimes> {
+        let hashes = (!self.dropped.is_empty()).then(|| {
+            [None, Some(&*namespace.model_version)].map(|version| hash_scope(&namespace.tenant, version))
+        })?;
+        self.dropped.iter().rev().find(|(_, hash)| hashes.contains(hash)).map(|(times, _)| *times)
     }
 }
 
@@ -208,11 +279,52 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn purges_of_other_tenants_never_count_as_the_last_one() {
         let history = create_history(&[("other", 1, 30); MAX_RETAINED_PURGE_COUNT + 1]);
         let age = history.describe_last_purge(&create_namespace("acme"), Timestamp::ZERO + SECOND * 40).age;
-        assert_eq!(age, SECOND * 40, "known issue: earlier state is refused");
+        assert_eq!(age, SECOND * 40);
+    }
+
+    /// Returns the age of the last purge's completion for `tenant`, 100 s after time 0.
+    fn find_completion_seconds(history: &PurgeHistory, tenant: &str) -> u64 {
+        let last_purge =
+            history.describe_last_purge(&create_namespace(tenant), Timestamp::ZERO + SECOND * 100);
+        last_purge.completion.unwrap().age.as_secs()
+    }
+
+    #[test]
+    fn dropped_purge_covers_other_tenants_only_once_too_many_scopes_follow_it() {
+        let names = Vec::from_iter((0..2 * MAX_RETAINED_PURGE_COUNT).map(|index| index.to_string()));
+        for (later_count, expected) in [(names.len() - 1, 100), (names.len(), 90)] {
+            let later = names[..later_count].iter().map(|name| (name.as_str(), 1, 30));
+            let history = create_history(&Vec::from_iter([("acme", 1, 10)].into_iter().chain(later)));
+            let ages = ["acme", "0", "unpurged"].map(|tenant| find_completion_seconds(&history, tenant));
+            assert_eq!(ages, [90, 70, expected]);
+        }
+    }
+
+    #[test]
+    fn joiner_inherits_the_scopes_of_purges_that_the_store_has_dropped() {
+        let mut purges = vec![("acme", 1, 10), ("beta", 1, 15), ("acme", 1, 20), ("gamma", 1, 25)];
+        purges.extend([("other", 1, 30); MAX_RETAINED_PURGE_COUNT + 2]);
+        let (peer, now) = (create_history(&purges), Timestamp::ZERO + SECOND * 100);
+        // The peer has dropped the first two bases, and retains the third.
+        for base_sequence in [4, 6, 100] {
+            let mut history = PurgeHistory::new(PurgePosition { sequence: base_sequence, nonce: 1 }, now);
+            for sequence in base_sequence + 1..=purges.len() as u64 {
+                let scope = PurgeScope { tenant: "other".into(), model_version: None };
+                history.append_purge(PurgePosition { sequence, nonce: 1 }, scope, now);
+            }
+            history.record_completion(purges.len() as u64, 1, now);
+            let last_dropped = history.last_dropped;
+            assert!(history.inherit_completions(&peer.describe_completions(now), now));
+            let tenants = ["acme", "beta", "gamma", "other", "unpurged"];
+            assert_eq!(
+                tenants.map(|tenant| find_completion_seconds(&history, tenant)),
+                [80, 85, 75, 70, 100]
+            );
+            assert_eq!(history.is_purged_after(last_dropped, &create_namespace("acme")), Some(false));
+        }
     }
 
     #[test]

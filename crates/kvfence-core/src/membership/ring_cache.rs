@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::keys::{self, RingKeys};
 use super::records::{
-    FormatError, LostRegistration, Registration, Settings, Stored, bump_member_version, bump_version,
+    FormatError, LostRegistration, Registration, Settings, Stage, Stored, bump_member_version, bump_version,
     delete_key, put_value,
 };
 use super::ring_change::find_missed_changes;
@@ -193,7 +193,14 @@ impl RingCache {
         members.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         let lost =
             self.lost.iter().map(|(incarnation, lost)| build_epoch(lost.value.epoch_revision, *incarnation));
-        Ring { version, members, lost_epochs: lost.collect(), run_layout: self.get_settings().run_layout }
+        let Settings { stage, run_layout, .. } = self.get_settings();
+        Ring {
+            version,
+            members,
+            lost_epochs: lost.collect(),
+            run_layout,
+            is_history_linear: stage == Stage::Complete,
+        }
     }
 
     pub fn is_current(&self) -> bool {

@@ -5,7 +5,7 @@
 //!
 //! A restore of the membership store can undo a revision and issue it again, but it also ends each epoch that had read
 //! it. So a member shares this history only through the last revision that it has reported, and a ring that it confirms
-//! continues no more than that.
+//! continues no more than that. If the store cannot be restored, every epoch of the generation shares all of it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -85,12 +85,18 @@ impl RingHistory {
     }
 
     fn find_highest_shared_revision(&self, ring: &Ring) -> Option<u64> {
-        ring.members.iter().filter_map(|member| self.shared_revisions.get(&member.epoch).copied()).max()
+        ring.members.iter().filter_map(|member| self.find_shared_revision(&member.epoch)).max()
+    }
+
+    fn find_shared_revision(&self, epoch: &Epoch) -> Option<u64> {
+        let last = self.last_ring.version;
+        let is_linear = self.last_ring.is_history_linear && epoch.generation == last.generation;
+        if is_linear { Some(last.revision) } else { self.shared_revisions.get(epoch).copied() }
     }
 
     /// Whether the store's history of `epoch` is known to equal this one through `revision`.
     pub(in crate::state) fn shares_revision(&self, epoch: &Epoch, revision: u64) -> bool {
-        self.shared_revisions.get(epoch).is_some_and(|shared| *shared >= revision)
+        self.find_shared_revision(epoch).is_some_and(|shared| shared >= revision)
     }
 
     /// Whether the member with `epoch` should be asked for its ring, which would bring the history up to the current `ring`.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::cluster::{Cluster, SECOND, create_request};
 use crate::membership::store::{MemoryStore, Selector, Transaction, Write};
-use crate::membership::{MIN_MEMBER_TIMEOUT, Timing};
+use crate::membership::{MAX_MEMBER_TIMEOUT, MIN_MEMBER_TIMEOUT, Timing};
+use crate::ring::MemberState;
 
 fn raise_revision(store: &mut MemoryStore) {
     for _ in 0..10_000 {
@@ -86,6 +87,41 @@ fn purge_outlasts_the_longer_lease_of_a_joiner_that_a_short_restore_has_hidden()
     cluster.restore_store(&snapshot);
     let (duration, _) = cluster.complete_purge(0, &create_request(2, false));
     assert!(duration < SECOND * 8 && cluster.nodes[joiner].lease.is_none(), "{duration:?}");
+}
+
+/// Restores a snapshot of an empty ring, which a node joins, and after `interval` the current one, which hides that node.
+/// Returns whether it still serves when the witness's purge has returned.
+fn purge_after_two_restores(interval: Duration) -> bool {
+    let mut cluster = Cluster::default().start(1);
+    cluster.complete_purge(0, &create_request(1, true));
+    cluster.access_machine(0).start_leave();
+    cluster.run_for(SECOND * 7);
+    cluster.nodes[0].is_running = false;
+    let (old_snapshot, witness) = (cluster.store.clone(), cluster.add_node("witness"));
+    cluster.wait_until_active(SECOND);
+    cluster.complete_purge(witness, &create_request(2, true));
+    let current_snapshot = cluster.store.clone();
+    cluster.nodes[witness].reaches_store = false;
+    cluster.restore_store(&old_snapshot);
+    let joiner = cluster.add_node("joiner");
+    cluster.run_for(interval);
+    assert_eq!(cluster.get_statistics(joiner).member_state, Some(MemberState::Active));
+    (cluster.nodes[witness].reaches_store, cluster.nodes[joiner].reaches_store) = (true, false);
+    cluster.restore_store(&current_snapshot);
+    cluster.complete_purge(witness, &create_request(3, false));
+    cluster.nodes[joiner].lease.is_some()
+}
+
+#[test]
+fn purge_outlasts_a_joiner_that_the_second_of_two_restores_hides_if_they_are_six_seconds_apart() {
+    assert!(!purge_after_two_restores(MAX_MEMBER_TIMEOUT));
+}
+
+/// The witness has the inputs of a short restart of the store, after which a purge must not wait. The joiner has those of an
+/// outage after its join, which it must survive. So this is an assumption.
+#[test]
+fn purge_needs_two_restores_to_be_further_apart_than_a_lease() {
+    assert!(purge_after_two_restores(SECOND * 3));
 }
 
 #[test]
