@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvfence_client::{Identity, KeyChain, Operation};
 use kvfence_core::membership::PurgeScope;
-use kvfence_simulation::{Fault, STORE_HOST, Settings, Workload};
+use kvfence_simulation::{Fault, HostId, STORE_HOST, Settings, Workload};
 use support::{Cluster, HOUR, SECOND, create_etcd_settings};
 
 /// Enough prompts of one block to reach each node.
@@ -38,6 +38,11 @@ fn run_calls(cluster: &mut Cluster, group: usize, operation: Operation) -> usize
 /// Returns a cluster whose three nodes are about to reach the restored store, and the group of a client whose ring lacks
 /// the first one. They have served on promises, so none of them can notice the restore.
 fn undo_ring(seed: u64) -> (Cluster, usize) {
+    undo_ring_with(seed, Fault::Kill)
+}
+
+/// `stop_node` stops the only node that has read the undone ring.
+fn undo_ring_with(seed: u64, stop_node: fn(HostId) -> Fault) -> (Cluster, usize) {
     let mut cluster = Cluster::start(seed, Settings { client_count: 0, ..create_etcd_settings(4) });
     cluster.state_old_nodes_stopped();
     let group = add_idle_client(&mut cluster);
@@ -55,7 +60,7 @@ fn undo_ring(seed: u64) -> (Cluster, usize) {
     run_calls(&mut cluster, group, Operation::Lookup);
     cluster.world.run_for(SECOND / 2);
     assert_eq!(cluster.count_members(), 3);
-    cluster.world.inject_fault(Fault::Kill(hosts[3]));
+    cluster.world.inject_fault(stop_node(hosts[3]));
     cluster.world.inject_fault(Fault::RestoreSnapshot(0));
     assert_eq!(cluster.list_serving_epochs()[..3], epochs[..3]);
     (cluster, group)
@@ -74,15 +79,28 @@ fn client_gives_up_a_ring_that_a_restore_has_undone() {
     }
 }
 
-/// For a lease after the last report of its ring, the client takes the other nodes as behind.
+#[test]
+fn client_gives_up_an_undone_ring_at_once() {
+    for (mut cluster, group) in (0..10).map(undo_ring) {
+        let new_group = add_idle_client(&mut cluster);
+        let [count, expected] =
+            [group, new_group].map(|group| run_calls(&mut cluster, group, Operation::Restore));
+        assert!(count > 0 && count == expected, "{count} hits instead of {expected}");
+    }
+}
+
+/// Until a request to that node stalls, the client takes the other nodes as behind.
 #[test]
 #[should_panic(expected = "known issue")]
-fn client_gives_up_an_undone_ring_at_once() {
-    let (mut cluster, group) = undo_ring(0);
-    let new_group = add_idle_client(&mut cluster);
-    let [count, expected] =
-        [group, new_group].map(|group| run_calls(&mut cluster, group, Operation::Restore));
-    assert_eq!(count, expected, "known issue: a block of a member is a miss");
+fn client_gives_up_an_undone_ring_before_it_notices_that_its_source_is_paused() {
+    for token in 0..PROMPT_COUNT {
+        let (mut cluster, group) = undo_ring_with(token.into(), |host| Fault::Pause(host, HOUR));
+        let new_group = add_idle_client(&mut cluster);
+        let [count, expected] = [group, new_group].map(|group| {
+            cluster.world.run_call(group, Operation::Restore, create_keys(token)).successful_blocks
+        });
+        assert!(count >= expected, "known issue: a block of a member is a miss");
+    }
 }
 
 /// The client is cut off for `cut_duration`. A purge completes at a lower revision than the undone ring has, and then the

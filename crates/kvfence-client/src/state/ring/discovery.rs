@@ -10,7 +10,7 @@
 //! A new client takes the first ring that it gets. If that is stale, the nodes' answers show it, and calls wait for
 //! the newer one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,6 +88,10 @@ pub(in crate::state) struct Discovery {
     ring: Arc<Ring>,
     /// When a node last reported the version of `ring`.
     reported_at: Timestamp,
+    /// The members that have reported it.
+    reporters: BTreeSet<NodeId>,
+    /// Whether all of those have failed since.
+    is_report_withdrawn: bool,
     /// Whether a member with a lease has ever answered.
     was_confirmed: bool,
     attempt: Option<Attempt>,
@@ -111,6 +115,8 @@ impl Discovery {
             random: SmallRng::seed_from_u64(random_seed),
             ring: Arc::default(),
             reported_at: now,
+            reporters: BTreeSet::new(),
+            is_report_withdrawn: false,
             was_confirmed: false,
             attempt: None,
             attempt_id: 0,
@@ -151,6 +157,7 @@ impl Discovery {
     /// Requests a refresh if `node` reported a `version` that may be newer.
     pub(in crate::state) fn observe_version(&mut self, node: NodeId, version: RingVersion, now: Timestamp) {
         self.record_report(version, now);
+        self.reporters.extend((version == self.ring.version).then_some(node));
         // A node that has not reached the store since its start has no ring to offer.
         if version != RingVersion::default() && self.may_be_replaced_by(version, now) {
             if self.hint.is_none_or(|(_, known)| {
@@ -168,8 +175,21 @@ impl Discovery {
 
     fn record_report(&mut self, version: RingVersion, now: Timestamp) {
         if version == self.ring.version {
-            self.reported_at = now;
+            (self.reported_at, self.is_report_withdrawn) = (now, false);
         }
+    }
+
+    /// Checks whether the members that have reported the current ring have failed, if a node has another `version`.
+    /// Only a ring with lost epochs can lack a node that has blocks, so any other stays until its report is old.
+    pub(in crate::state) fn check_reporters(
+        &mut self,
+        version: RingVersion,
+        has_failed: impl Fn(NodeId) -> bool,
+    ) {
+        self.is_report_withdrawn |= version != self.ring.version
+            && !self.ring.lost_epochs.is_empty()
+            && !self.reporters.is_empty()
+            && self.reporters.iter().all(|node| has_failed(*node));
     }
 
     /// Whether a node's earlier `version` suggests that a restore has undone the current ring. A member that reaches the
@@ -177,7 +197,7 @@ impl Discovery {
     pub(in crate::state) fn may_be_undone(&self, version: RingVersion, now: Timestamp) -> bool {
         version != self.ring.version
             && !self.may_precede(version)
-            && now >= self.reported_at + MAX_MEMBER_TIMEOUT
+            && (self.is_report_withdrawn || now >= self.reported_at + MAX_MEMBER_TIMEOUT)
     }
 
     fn may_be_replaced_by(&self, version: RingVersion, now: Timestamp) -> bool {
@@ -329,7 +349,8 @@ impl Discovery {
     }
 
     fn take_ring(&mut self, ring: Arc<Ring>, now: Timestamp) {
-        (self.ring, self.reported_at) = (ring.clone(), now);
+        (self.ring, self.reported_at, self.is_report_withdrawn) = (ring.clone(), now, false);
+        self.reporters.clear();
         self.events.push_back(DiscoveryEvent::RingChanged(ring));
     }
 
