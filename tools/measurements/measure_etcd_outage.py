@@ -7,55 +7,36 @@ import argparse
 import json
 import signal
 import subprocess
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+from etcd_cluster import MEMBER_COUNT, EtcdCluster
 from local_cluster import KVFENCE, Json, build_replay_command, format_seeds
 
 import kvfence
 
 FAULTS = ["none", "pause", "lost_quorum", "restart", "pause_with_paused_node"]
-NODE_COUNT, MEMBER_COUNT = 4, 3
+NODE_COUNT = 4
 START_SECONDS, MARGIN_SECONDS, NODE_PAUSE_SECONDS = 45, 15, 20
 REPLAY_FLAGS = ["--workload=tellwick", "--scale=0.1", "--clients=8", "--block-bytes=4KiB", "--prefill"]
 REPLAY_FLAGS += ["--warmup=0", "--seed=1", "--compute-time-per-block=12ms", "--threads=1", "--verify=full"]
 REPLAY_FLAGS += ["--host-cache=0"]
 
 
-class Cluster:
+class Cluster(EtcdCluster):
     """Three etcd members and the nodes, on ports from `base_port`. `stack` ends their processes."""
 
     def __init__(self, stack: ExitStack, base_port: int) -> None:
-        self.stack, self.base_port = stack, base_port
-        self.directory = stack.enter_context(tempfile.TemporaryDirectory())
-        self.members = [self.start_member(index) for index in range(MEMBER_COUNT)]
-        url = "etcd://" + ",".join(self.format_address(index) for index in range(MEMBER_COUNT))
+        super().__init__(stack, base_port)
         self.nodes: list[Json] = []
         for index in range(NODE_COUNT):
             address = self.format_address(10 + index)
-            command = [KVFENCE, "node", f"--name=cache-{index}", f"--listen={address}", f"--membership={url}"]
+            command = [KVFENCE, "node", f"--name=cache-{index}", f"--listen={address}"]
+            command += [f"--membership={self.url}"]
             command += [f"--admin-listen={self.format_address(15 + index)}", "--memory=192MiB", "--threads=1"]
             process = self.start_process(command)
             self.nodes.append({"address": address, "pid": process.pid, "process": process})
-
-    def format_address(self, offset: int) -> str:
-        return f"127.0.0.1:{self.base_port + offset}"
-
-    def start_process(self, command: list[str]) -> subprocess.Popen[bytes]:
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-        self.stack.enter_context(process)
-        self.stack.callback(process.kill)
-        return process
-
-    def start_member(self, index: int) -> subprocess.Popen[bytes]:
-        peers = ",".join(f"{peer}=http://{self.format_address(5 + peer)}" for peer in range(MEMBER_COUNT))
-        client_url, peer_url = (f"http://{self.format_address(offset + index)}" for offset in (0, 5))
-        command = ["etcd", f"--name={index}", f"--data-dir={self.directory}/{index}"]
-        command += [f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}"]
-        command += [f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}"]
-        return self.start_process([*command, f"--initial-cluster={peers}"])
 
     def fetch_members(self) -> list[Json]:
         command = [KVFENCE, "status", "--json", "--timeout=5s", format_seeds(self.nodes)]
@@ -99,7 +80,7 @@ def measure_fault(fault: str, base_port: int, outage_seconds: int) -> Json:
         flags = [*REPLAY_FLAGS, f"--duration={outage_seconds + 3 * MARGIN_SECONDS}s"]
         flags += [time.strftime("--start-at=%Y-%m-%dT%H:%M:%SZ", time.gmtime(start_time))]
         command = [flag for flag in build_replay_command(cluster.nodes, flags) if flag != "--verify=sampled"]
-        replay = cluster.start_process(command)
+        replay = cluster.start_process(command, subprocess.PIPE)
         time.sleep(start_time + MARGIN_SECONDS - time.time())
         result: Json = {"fault": fault}
         end_time = time.time() + outage_seconds

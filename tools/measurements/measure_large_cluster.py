@@ -8,59 +8,39 @@ import argparse
 import json
 import os
 import subprocess
-import tempfile
 import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
+from etcd_cluster import EtcdCluster
 from local_cluster import BENCH, KVFENCE, Json, fetch_metrics, format_reasons, format_seeds, read_cpu_seconds
 from pinned_cluster import is_ready
 
 import kvfence
 
-MEMBER_COUNT, PROMPT_BLOCKS, BLOCK_BYTES = 3, 12, 1024
+PROMPT_BLOCKS, BLOCK_BYTES = 12, 1024
 READY_TIMEOUT_SECONDS, SETTLING_SECONDS, IDLE_SECONDS, WARMUP_SECONDS = 60, 3, 5, 5
 REPLAY_SECONDS, KILL_SECONDS = 27, 9
 REPLAY_FLAGS = ["--workload=tellwick", "--prompts=200", "--rate=9000", "--block-bytes=1KiB", "--seed=1"]
 REPLAY_FLAGS += ["--warmup=0", "--interval=3s", "--host-cache=0", "--json"]
 
 
-class Cluster:
+class Cluster(EtcdCluster):
     """The etcd members and the nodes, on ports from `--base-port`. `stack` ends their processes."""
 
     def __init__(self, stack: ExitStack, options: argparse.Namespace) -> None:
-        self.stack, self.base_port = stack, options.base_port
-        self.directory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
-        self.members = [self.start_member(index) for index in range(MEMBER_COUNT)]
-        endpoints = ",".join(map(self.format_address, range(MEMBER_COUNT)))
+        super().__init__(stack, options.base_port, "/dev/shm")
         time.sleep(SETTLING_SECONDS)
         self.start_time = time.monotonic()
         self.nodes: list[Json] = []
         for index in range(options.nodes):
             address, admin_address = (self.format_address(offset + 2 * index) for offset in (10, 11))
-            command = [KVFENCE, "node", f"--name=cache-{index}", f"--membership=etcd://{endpoints}"]
+            command = [KVFENCE, "node", f"--name=cache-{index}", f"--membership={self.url}"]
             command += [f"--listen={address}", f"--admin-listen={admin_address}", "--memory=8MiB"]
             process = self.start_process([*command, "--threads=1", *options.node_flag])
             self.nodes.append({"address": address, "admin_address": admin_address, "process": process})
-
-    def format_address(self, offset: int) -> str:
-        return f"127.0.0.1:{self.base_port + offset}"
-
-    def start_process(self, command: list[str]) -> subprocess.Popen[bytes]:
-        process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-        self.stack.enter_context(process)
-        self.stack.callback(process.kill)
-        return process
-
-    def start_member(self, index: int) -> subprocess.Popen[bytes]:
-        peers = ",".join(f"{peer}=http://{self.format_address(5 + peer)}" for peer in range(MEMBER_COUNT))
-        client_url, peer_url = (f"http://{self.format_address(offset + index)}" for offset in (0, 5))
-        command = ["etcd", f"--name={index}", f"--data-dir={self.directory}/{index}"]
-        command += [f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}"]
-        command += [f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}"]
-        return self.start_process([*command, f"--initial-cluster={peers}"])
 
     def wait_for_nodes(self) -> None:
         """Wait until each node has been ready with the whole ring; exit after `READY_TIMEOUT_SECONDS`."""
