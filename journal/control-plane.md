@@ -67,7 +67,7 @@ Each case has two runs in which every deciding process has the same inputs, and 
 |---|---|---|---|
 | Only new nodes see a wipe or restore | Old nodes and their clients are cut off from a store that is then wiped, and new nodes start | Separately: an outage, through which the old nodes must serve, and a first start, after which the new ones must | The old nodes stop at their limit, and a purge waits for that |
 | A node joined after the restored snapshot | It is cut off, and the store is restored | For it, an election or outage. For the store, it never joined. | The same |
-| Two stores at once | Each half of the nodes has its own copy | Each half is a cluster whose other nodes have crashed or never ran, and must serve | Nothing; it is an assumption |
+| Two stores at once | Each half of the nodes has its own copy, and does not reach the other | Each half is a cluster whose other nodes have crashed or never ran, and must serve | Nothing; it is an assumption |
 | A majority is lost | It is cut off from the store and serves | It has crashed | The others cannot remove it before its limit, so they make it lost |
 | A frozen virtual machine | It is frozen, removed and resumed, and a new or frozen client reaches only it | No freeze, and the store and the other nodes are unreachable for 3 s | A running client polls two members every 3 to 6 s and measures the node's clock, and a purge returns 8.5 s after the removal |
 | State from before a start without a survivor | Save etcd, purge, stop all nodes, restore, start | The same without the purge | The state is refused in both |
@@ -76,10 +76,7 @@ Each case has two runs in which every deciding process has the same inputs, and 
 | An only member has a wrong `--advertise` | The address leads nowhere | It is behind NAT without hairpinning and no client has started, and it must become ready | It leaves once a peer has reported it |
 | A client reaches the first node, and its new peers do not | It has an inbound rule for them | They have an outbound rule, and the serving node must stay ready | It stays ready until it is reported |
 
-A revert that closes no connection is two stores in succession. It no longer revives an epoch. One case remains: a node is silent for seconds, sends one heartbeat, and a revert undoes only that one between
-two reads of its removers. They then remove it up to 5.5 s early; a purge still outlasts its lease. Only a removal after 2 T would close that, for every crash, so the manual assumes that a restore closes the connections.
-
-The barrier assumes that restores are 6 s apart. Otherwise a second snapshot could bring back a witness that the barrier's history never had. Without the barrier that assumption goes, and every join takes 6 s longer.
+[Reverts, copies and two restores](reverts-and-copies.md) and [the size of the quorums](removal-quorum.md) have further cases.
 
 ## What a client checks itself
 
@@ -95,7 +92,8 @@ hides up to a sixth of the time since the earlier grant; a slow clock gives the 
 
 **An undone ring.** Nodes that serve on promises cannot notice a restore that undoes only what a killed node has read. Ending the generation after every gap would empty the cache in each outage. So the client
 takes an earlier ring from a member with a lease once no node has reported its own for 6 s. Such a member may also just be in an outage, but its ring is then the one that a new client would get.
-In the scripted case the client had 14 of 22 possible hits without end, and now has all. In those 6 s it still misses.
+In the scripted case the client had 14 of 22 possible hits without end, and now has all. The wait ends earlier once every member that reported the ring has failed, if the ring has lost epochs: without those it lacks no node that has blocks.
+The client still misses until it has noticed that failure, so a paused member costs one stall.
 
 I had taken this for a matter of misses. But the client also compared the undone revision with that of a later purge's completion, and so **admitted state from before the purge**. Its history continued with any member
 of the last ring, though that member had never read the ring. Starting again on the way back is not enough, because a client that is cut off sees only a higher revision. The history now records
