@@ -326,8 +326,14 @@ class Client:
         timeout: float | None = None,
         *,
         allow_holes: bool = False,
+        mode: Literal["reported", "unreported", "recheck"] = "reported",
         completion_queue: CompletionQueue | None = None,
-    ) -> Handle: ...
+    ) -> Handle:
+        """Only a "reported" lookup counts in the prefix hit rate. A "recheck" also delays no eviction."""
+
+    def report_misses(self, identity: Identity, block_count: int) -> None:
+        """Add to the prefix hit rate the blocks that must be computed after an "unreported" lookup."""
+
     def submit_background_store(
         self,
         keys: KeyChain,

@@ -6,11 +6,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kvfence_core::identity::Identity;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::ring::Ring;
 use prometheus_client::registry::Registry;
 
-use crate::config::{CallOptions, ClientConfig};
+use crate::config::{CallOptions, ClientConfig, LookupMode};
 use crate::io::Driver;
 use crate::memory::{CallerMemory, Destination, Segment, Source};
 use crate::metrics::list_series;
@@ -167,20 +168,39 @@ impl Client {
 
     /// Starts a [`Self::lookup`] in the background.
     pub fn submit_lookup(&self, keys: &KeyChain, options: impl Into<CallOptions>) -> Pending<()> {
-        self.submit_lookup_since(keys, options.into(), Instant::now())
+        self.submit_lookup_since(keys, options.into(), LookupMode::default(), Instant::now())
     }
 
-    /// Like [`Self::submit_lookup`], for a call whose entry was at `started_at`.
+    /// Like [`Self::submit_lookup`], in the given `mode`.
+    pub fn submit_lookup_as(
+        &self,
+        keys: &KeyChain,
+        options: impl Into<CallOptions>,
+        mode: LookupMode,
+    ) -> Pending<()> {
+        self.submit_lookup_since(keys, options.into(), mode, Instant::now())
+    }
+
+    /// Like [`Self::submit_lookup_as`], for a call whose entry was at `started_at`.
     #[doc(hidden)]
     pub fn submit_lookup_since(
         &self,
         keys: &KeyChain,
         options: CallOptions,
+        mode: LookupMode,
         started_at: Instant,
     ) -> Pending<()> {
         let guard =
-            self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options, started_at);
+            self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options, mode, started_at);
         Pending { guard, buffer: () }
+    }
+
+    /// Adds `block_count` misses to the prefix hit rate: the blocks that the caller must compute after a lookup with
+    /// [`LookupMode::Unreported`]. Its restores report their blocks themselves.
+    pub fn report_misses(&self, identity: &Identity, block_count: u32) {
+        if block_count > 0 {
+            self.driver.report_misses(identity.namespace().clone(), block_count);
+        }
     }
 
     /// Returns the client's current ring, which is empty until a seed has answered.
@@ -226,7 +246,7 @@ impl Client {
         started_at: Instant,
     ) -> Result<CancelOnDrop, UsageError> {
         check_buffer_size(operation, keys, memory.byte_count())?;
-        Ok(self.route_call(operation, keys, memory, options, started_at))
+        Ok(self.route_call(operation, keys, memory, options, LookupMode::default(), started_at))
     }
 
     fn route_call(
@@ -235,9 +255,10 @@ impl Client {
         keys: &KeyChain,
         memory: CallerMemory,
         options: CallOptions,
+        lookup_mode: LookupMode,
         started_at: Instant,
     ) -> CancelOnDrop {
-        let context = self.driver.start_call(operation, keys, memory, options, started_at);
+        let context = self.driver.start_call(operation, keys, memory, options, lookup_mode, started_at);
         CancelOnDrop(Call { driver: self.driver.clone(), context })
     }
 }

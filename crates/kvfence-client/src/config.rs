@@ -74,6 +74,18 @@ pub struct CallOptions {
     pub allow_holes: bool,
 }
 
+/// What a lookup counts as, besides its outcome.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LookupMode {
+    /// A use of the blocks, which delays their eviction, and a request in the prefix hit rate.
+    #[default]
+    Reported,
+    /// Only a use. For a caller that may hold some of the blocks itself, and calls `Client::report_misses`.
+    Unreported,
+    /// Neither. For a caller that only monitors the blocks.
+    Recheck,
+}
+
 impl From<Duration> for CallOptions {
     fn from(timeout: Duration) -> Self {
         Self { timeout, allow_holes: false }

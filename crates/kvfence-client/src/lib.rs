@@ -44,7 +44,7 @@ use kvfence_net::sync;
 pub use client::{Client, UsageError};
 #[cfg(feature = "clap")]
 pub use cluster_options::ClusterOptions;
-pub use config::{CallOptions, ClientConfig};
+pub use config::{CallOptions, ClientConfig, LookupMode};
 pub use kvfence_core::credential::Token;
 pub use kvfence_core::identity::Identity;
 pub use kvfence_core::keys::{HashOrder, KeyChain};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kvfence_core::acceptance::Violation;
 use kvfence_core::frame::FrameError;
-use kvfence_core::message::{Purpose, Refusal, Rejection};
+use kvfence_core::message::{Refusal, Rejection};
 use kvfence_core::ring::Member;
 use kvfence_net::{HandshakeRefusal, NetError};
 
@@ -42,17 +42,6 @@ define_named_enum! {
         Lookup = "lookup",
         /// Commits the caller's blocks.
         Store = "store",
-    }
-}
-
-impl Operation {
-    /// Returns the purpose of a read's probes, or `None` for a store.
-    pub(crate) fn to_purpose(self) -> Option<Purpose> {
-        match self {
-            Self::Restore => Some(Purpose::Restore),
-            Self::Lookup => Some(Purpose::Lookup),
-            Self::Store => None,
-        }
     }
 }
 

@@ -60,6 +60,7 @@ fn block_goes_to_the_next_candidate_if_its_node_fails_during_the_check() {
         started_at: now,
         timeout: Duration::from_secs(1),
         allow_holes: false,
+        lookup_mode: Default::default(),
     };
     let call = state.handle_call(now, request);
     let take_checked_epoch = |state: &mut State| match &drain_actions(state)[..] {
@@ -98,6 +99,7 @@ fn cancelled_get_behind_a_hole_does_not_delay_the_miss_of_an_earlier_block() {
             started_at: now,
             timeout: Duration::from_secs(1),
             allow_holes: false,
+            lookup_mode: Default::default(),
         };
         // These calls open both connections.
         for _ in 0..2 {

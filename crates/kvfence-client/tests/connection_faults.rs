@@ -77,7 +77,14 @@ impl Driver {
         let operation = Operation::Restore;
         driver.state.handle_call(
             started_at,
-            CallRequest { operation, keys, started_at, timeout: SECOND, allow_holes: false },
+            CallRequest {
+                operation,
+                keys,
+                started_at,
+                timeout: SECOND,
+                allow_holes: false,
+                lookup_mode: Default::default(),
+            },
         );
         driver.run_until(started_at + SECOND);
         assert_eq!(driver.connections.len(), connection_count);
@@ -147,7 +154,14 @@ impl Driver {
     fn run_lookup(&mut self) -> Reason {
         let keys = Identity::builder("acme", "m", "l").build().unwrap().derive_keys(&[1; 256]).unwrap();
         let (operation, started_at) = (Operation::Lookup, self.now);
-        let request = CallRequest { operation, keys, started_at, timeout: SECOND, allow_holes: false };
+        let request = CallRequest {
+            operation,
+            keys,
+            started_at,
+            timeout: SECOND,
+            allow_holes: false,
+            lookup_mode: Default::default(),
+        };
         let id = self.state.handle_call(started_at, request);
         while self.now < started_at + SECOND {
             if let Some(outcome) = self.run_tick() {

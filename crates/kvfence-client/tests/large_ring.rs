@@ -69,6 +69,7 @@ fn create_lookup(first_token: u32) -> CallRequest {
         started_at: NOW,
         timeout: Duration::from_secs(1),
         allow_holes: true,
+        lookup_mode: Default::default(),
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use kvfence_client::metrics::{encode_registry, list_series};
-use kvfence_client::{CallOptions, ClientConfig, ClientTls, Reason, Status, Token, TokenFile};
+use kvfence_client::{CallOptions, ClientConfig, ClientTls, LookupMode, Reason, Status, Token, TokenFile};
 use kvfence_core::identity::check_range;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -22,7 +22,7 @@ use crate::completion::CompletionQueue;
 use crate::handle::{Handle, Submission};
 use crate::handle_registry::HandleRegistry;
 use crate::interrupt::run_interruptibly;
-use crate::keys::KeyChain;
+use crate::keys::{Identity, KeyChain};
 use crate::memory::{Segments, StoreCopy};
 use crate::outcome::Outcome;
 use crate::process::{ProcessLocal, acquire_lock};
@@ -123,10 +123,11 @@ impl Client {
         &self,
         keys: &kvfence_client::KeyChain,
         options: CallOptions,
+        mode: LookupMode,
         started_at: Instant,
     ) -> PyResult<Handle> {
         let session = self.get_session()?;
-        let pending = session.client.submit_lookup_since(keys, options, started_at);
+        let pending = session.client.submit_lookup_since(keys, options, mode, started_at);
         Ok(Handle::new(Submission::new(session, pending), None, keys.len(), Status::Unavailable))
     }
 
@@ -338,7 +339,12 @@ impl Client {
             let end = prefix_blocks + LOOKUP_BATCH_BLOCKS.div_ceil(chains.len());
             let handles = chains.iter().map(|chain| {
                 let chain = &chain.get().0;
-                self.start_lookup(&chain.slice(prefix_blocks..end.min(chain.len())), options, started_at)
+                self.start_lookup(
+                    &chain.slice(prefix_blocks..end.min(chain.len())),
+                    options,
+                    LookupMode::default(),
+                    started_at,
+                )
             });
             let handles = handles.collect::<PyResult<Vec<_>>>()?;
             let lengths = handles.iter().map(|handle| Ok(handle.result(keys.py())?.get().prefix_blocks));
@@ -358,7 +364,13 @@ impl Client {
         keys: &KeyChain,
         #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
     ) -> PyResult<Py<Outcome>> {
-        self.start_lookup(&keys.0, self.create_options(timeout, true)?, Instant::now())?.result(py)
+        self.start_lookup(
+            &keys.0,
+            self.create_options(timeout, true)?,
+            LookupMode::default(),
+            Instant::now(),
+        )?
+        .result(py)
     }
 
     /// Start a restore.
@@ -389,20 +401,29 @@ impl Client {
     }
 
     /// Start a lookup.
-    #[pyo3(signature = (keys, timeout = None, *, allow_holes = false, completion_queue = None))]
+    #[pyo3(signature = (keys, timeout = None, *, allow_holes = false, mode = "reported", completion_queue = None))]
     fn submit_lookup(
         &self,
         py: Python<'_>,
         keys: &KeyChain,
         #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
         allow_holes: bool,
+        mode: &str,
         completion_queue: Option<&CompletionQueue>,
     ) -> PyResult<Py<Handle>> {
-        publish_handle(
-            py,
-            self.start_lookup(&keys.0, self.create_options(timeout, allow_holes)?, Instant::now())?,
-            completion_queue,
-        )
+        let (options, mode) = (self.create_options(timeout, allow_holes)?, parse_lookup_mode(mode)?);
+        publish_handle(py, self.start_lookup(&keys.0, options, mode, Instant::now())?, completion_queue)
+    }
+
+    /// Add misses to the prefix hit rate.
+    fn report_misses(
+        &self,
+        identity: &Identity,
+        #[pyo3(from_py_with = extract_integer)] block_count: i128,
+    ) -> PyResult<()> {
+        let block_count = convert_integer("block_count", block_count)?;
+        self.get_session()?.client.report_misses(&identity.0, block_count);
+        Ok(())
     }
 
     /// Start a store that is dropped if the background stores would exceed `max_background_bytes`.
@@ -499,4 +520,15 @@ fn check_seeds(seeds: &[String]) -> PyResult<()> {
         )));
     }
     Ok(())
+}
+
+fn parse_lookup_mode(mode: &str) -> PyResult<LookupMode> {
+    match mode {
+        "reported" => Ok(LookupMode::Reported),
+        "unreported" => Ok(LookupMode::Unreported),
+        "recheck" => Ok(LookupMode::Recheck),
+        _ => Err(create_value_error(format!(
+            "mode is {mode:?}, expected \"reported\", \"unreported\" or \"recheck\""
+        ))),
+    }
 }

@@ -20,7 +20,7 @@ const MIN_TOKENS_TO_RELEASE_GIL: usize = 1 << 16;
 /// Everything besides the tokens that determines a block's bytes.
 #[pyclass(module = "kvfence", frozen, eq, hash)]
 #[derive(PartialEq, Eq, Hash)]
-pub(crate) struct Identity(identity::Identity);
+pub(crate) struct Identity(pub(crate) identity::Identity);
 
 #[pymethods]
 impl Identity {

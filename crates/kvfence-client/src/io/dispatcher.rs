@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use kvfence_core::identity::Namespace;
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 
@@ -25,6 +26,7 @@ pub(super) enum Input {
         generation: Option<u64>,
         event: Event,
     },
+    Misses(Namespace, u32),
     Timeout,
     Close,
 }
@@ -105,6 +107,7 @@ impl Dispatcher {
                     self.add_effect(Effect::Followup(followup));
                 }
             }
+            Input::Misses(namespace, block_count) => self.state.handle_misses(now, &namespace, block_count),
             Input::Timeout => {
                 self.update_credential(now);
                 self.state.handle_timeout(now);

@@ -3,6 +3,7 @@
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
+use kvfence_core::identity::Namespace;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
@@ -14,7 +15,7 @@ use super::call_context::CallContext;
 use super::dispatcher::{Dispatcher, Input};
 use super::effects::{MAX_TIMEOUT, Resources};
 use super::events::{Event, EventSink};
-use crate::config::{CallOptions, ClientConfig};
+use crate::config::{CallOptions, ClientConfig, LookupMode};
 use crate::memory::CallerMemory;
 use crate::metrics::Metrics;
 use crate::outcome::{Operation, Outcome, Reason};
@@ -82,6 +83,7 @@ impl Driver {
         keys: &KeyChain,
         memory: CallerMemory,
         options: CallOptions,
+        lookup_mode: LookupMode,
         entered_at: Instant,
     ) -> Arc<CallContext> {
         let now = read_clock().duration_since(Timestamp::ZERO);
@@ -91,6 +93,7 @@ impl Driver {
             started_at: Timestamp::from_origin(now.saturating_sub(entered_at.elapsed())),
             timeout: options.timeout.min(MAX_TIMEOUT),
             allow_holes: options.allow_holes,
+            lookup_mode,
         };
         let context = Arc::new(CallContext::new(&request, memory, entered_at));
         self.submit_input(Input::StartCall(context.clone(), request));
@@ -100,6 +103,10 @@ impl Driver {
             self.shared.resources.deadlines.remove(&context);
         }
         context
+    }
+
+    pub(crate) fn report_misses(&self, namespace: Namespace, block_count: u32) {
+        self.submit_input(Input::Misses(namespace, block_count));
     }
 
     /// Ends the call if it is running, and waits until no thread accesses its memory.

@@ -8,11 +8,12 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Commit, Request, ReservationId};
+use kvfence_core::message::{Commit, Purpose, Request, ReservationId};
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::balance::CacheWeight;
+use crate::config::LookupMode;
 use crate::outcome::{Operation, Outcome, Reason};
 
 /// The interval of [`Action::Watch`].
@@ -69,6 +70,20 @@ pub struct CallRequest {
     pub timeout: Duration,
     /// Whether a read continues behind the first block that is not a hit.
     pub allow_holes: bool,
+    /// What a lookup counts as. Other operations have the default.
+    pub lookup_mode: LookupMode,
+}
+
+impl CallRequest {
+    /// Returns the purpose of a read's probes, or `None` for a store.
+    pub(super) fn get_purpose(&self) -> Option<Purpose> {
+        match (self.operation, self.lookup_mode) {
+            (Operation::Store, _) => None,
+            (Operation::Restore, _) => Some(Purpose::Restore),
+            (Operation::Lookup, LookupMode::Recheck) => Some(Purpose::Recheck),
+            (Operation::Lookup, _) => Some(Purpose::Lookup),
+        }
+    }
 }
 
 /// A node's answer to a ring request.

@@ -28,6 +28,7 @@ use super::reports::PrefixReports;
 use super::restore::Restore;
 use super::store::{Store, find_upload_room};
 use super::timers::Timer;
+use crate::config::LookupMode;
 use crate::outcome::{Operation, Reason, Status};
 
 /// The most running calls of one client.
@@ -138,6 +139,14 @@ impl State {
     /// Ends a call if it is running, and gives its unsettled blocks `reason`.
     pub fn handle_call_end(&mut self, now: Timestamp, id: CallId, reason: Reason) {
         self.process_event(now, |state| state.finish_call(id, reason));
+    }
+
+    /// Adds `block_count` requested blocks without a hit to the prefix hit rate.
+    pub fn handle_misses(&mut self, now: Timestamp, namespace: &Namespace, block_count: u32) {
+        self.process_event(now, |state| {
+            state.reports.add_misses(namespace, block_count);
+            state.context.timers.set_time(Timer::Reports, state.reports.poll_timeout());
+        });
     }
 
     /// Ends all calls and connections, and every later call at once.
@@ -353,13 +362,14 @@ impl State {
         {
             self.paced_until = self.context.now + PACING_PERIOD;
         }
-        let CallRequest { operation, keys, .. } = call.blocks().request().clone();
+        let request = call.blocks().request().clone();
         let outcome = call.finish(reason, &mut self.context);
-        if let Some(purpose) = operation.to_purpose()
-            && !keys.is_empty()
+        if let Some(purpose) = request.get_purpose()
+            && request.lookup_mode == LookupMode::Reported
+            && !request.keys.is_empty()
             && !matches!(reason, Reason::Cancelled | Reason::ClientClosed)
         {
-            self.reports.add_outcome(keys.identity().namespace(), purpose, &outcome);
+            self.reports.add_outcome(request.keys.identity().namespace(), purpose, &outcome);
             self.context.timers.set_time(Timer::Reports, self.reports.poll_timeout());
         }
         self.context.actions.push_back(Action::Finish { call: id, outcome });

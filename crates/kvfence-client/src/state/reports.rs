@@ -24,19 +24,28 @@ pub(super) struct PrefixReports {
 impl PrefixReports {
     /// Adds the outcome of a read.
     pub(super) fn add_outcome(&mut self, namespace: &Namespace, purpose: Purpose, outcome: &Outcome) {
+        let (total, prefix) = (self.get_counts(namespace, purpose), &outcome.blocks[..outcome.prefix_blocks]);
+        total.requested_blocks += outcome.blocks.len() as u64;
+        total.prefix_blocks += prefix.len() as u64;
+        total.host_cache_blocks +=
+            prefix.iter().filter(|block| block.source == Some(BlockSource::HostCache)).count() as u64;
+    }
+
+    /// Adds blocks that an unreported lookup did not find.
+    pub(super) fn add_misses(&mut self, namespace: &Namespace, block_count: u32) {
+        self.get_counts(namespace, Purpose::Lookup).requested_blocks += u64::from(block_count);
+    }
+
+    fn get_counts(&mut self, namespace: &Namespace, purpose: Purpose) -> &mut PrefixCounts {
         let position = self.counts.iter().position(|report| (&report.0, report.1) == (namespace, purpose));
         let position = position.unwrap_or_else(|| {
             self.counts.push((namespace.clone(), purpose, PrefixCounts::default()));
             self.counts.len() - 1
         });
-        let (total, prefix) = (&mut self.counts[position].2, &outcome.blocks[..outcome.prefix_blocks]);
-        total.requested_blocks += outcome.blocks.len() as u64;
-        total.prefix_blocks += prefix.len() as u64;
-        total.host_cache_blocks +=
-            prefix.iter().filter(|block| block.source == Some(BlockSource::HostCache)).count() as u64;
         if self.counts.len() > MAX_REPORT_COUNT {
             self.next_report_at = Timestamp::ZERO;
         }
+        &mut self.counts[position].2
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {

@@ -226,7 +226,14 @@ impl Cluster {
         let (keys, started_at) = (keys.clone(), self.now);
         let id = self.state.handle_call(
             started_at,
-            CallRequest { operation, keys, started_at, timeout: CALL_TIMEOUT, allow_holes },
+            CallRequest {
+                operation,
+                keys,
+                started_at,
+                timeout: CALL_TIMEOUT,
+                allow_holes,
+                lookup_mode: Default::default(),
+            },
         );
         self.run_actions();
         while self.outcome.is_none() {

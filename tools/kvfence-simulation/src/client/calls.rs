@@ -96,8 +96,14 @@ impl Client {
         let (now, workload) =
             (context.network.read_clock(self.host), context.groups[self.group_index].workload);
         let slots = vec![Slot::default(); keys.len()];
-        let request =
-            CallRequest { operation, keys, started_at: now, timeout: workload.timeout, allow_holes };
+        let request = CallRequest {
+            operation,
+            keys,
+            started_at: now,
+            timeout: workload.timeout,
+            allow_holes,
+            lookup_mode: Default::default(),
+        };
         let id = self.state.handle_call(now, request.clone());
         let delay = context.network.convert_to_delay(self.host, now + workload.timeout);
         self.schedule(delay, ClientMessage::Deadline(id), context);

@@ -33,7 +33,14 @@ impl Fixture {
     ) -> (Arc<CallContext>, mpsc::Receiver<Instant>) {
         let identity = crate::Identity::builder("acme", "v1", "fp8").block_tokens(1).build().unwrap();
         let (keys, memory) = (identity.derive_keys(&[1, 2]).unwrap(), CallerMemory::create_empty());
-        let context = self.driver.start_call(operation, &keys, memory, timeout.into(), Instant::now());
+        let context = self.driver.start_call(
+            operation,
+            &keys,
+            memory,
+            timeout.into(),
+            LookupMode::default(),
+            Instant::now(),
+        );
         let (sender, receiver) = mpsc::channel();
         context.memory.access.on_release(move || _ = sender.send(Instant::now()));
         (context, receiver)
@@ -126,6 +133,7 @@ fn cancellation_of_all_calls_waits_for_a_call_whose_submitter_is_preempted() {
         started_at: read_clock(),
         timeout: LONG_TIMEOUT,
         allow_holes: false,
+        lookup_mode: Default::default(),
     };
     let context = Arc::new(CallContext::new(&request, CallerMemory::create_empty(), Instant::now()));
     let copy = context.memory.access.acquire().unwrap();

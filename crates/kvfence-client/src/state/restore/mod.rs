@@ -126,7 +126,7 @@ impl Restore {
     }
 
     fn send_probes(&self, probes: Groups, context: &mut Context) {
-        let purpose = self.blocks.request().operation.to_purpose().expect("the call is a read");
+        let purpose = self.blocks.request().get_purpose().expect("the call is a read");
         for (node, indexes) in probes.into_chain_order() {
             for indexes in indexes.chunks(MAX_REQUEST_BLOCKS) {
                 let batch = self.blocks.create_batch(context.pool.get_epoch(node), indexes, context.now);
