@@ -2,10 +2,11 @@
 
 import os
 import sys
+import threading
 import time
 from contextlib import closing
 from dataclasses import replace
-from unittest.mock import ANY, Mock, call
+from unittest.mock import Mock, call
 
 import numpy as np
 import pytest
@@ -167,15 +168,67 @@ def test_copies_follow_the_work_that_the_engine_has_queued(tenant, memory, pages
     assert bool((memory == 7).all())
 
 
-@pytest.mark.parametrize("direction", ["load", "store"])
-def test_copy_stream_waits_for_the_engine_before_a_transfer_starts(tenant, pages, monkeypatch, direction):
-    pipeline, recorder = getattr(pages, f"_{direction}s"), Mock()
-    with monkeypatch.context() as patch:
-        for name in ("ring", "stream", "device_module"):
-            patch.setattr(pipeline, f"_{name}", getattr(recorder, name))
-        getattr(pages, f"start_{direction}")(*create_transfers(tenant)[0])
-    assert recorder.mock_calls == [
-        call.device_module.current_stream(recorder.stream.device),
-        call.stream.wait_stream(recorder.device_module.current_stream.return_value),
-        call.ring.submit(ANY, ANY, 0, 30),
+class SimulatedEvent:
+    """Stands for the forward pass that the engine had queued when a transfer started."""
+
+    def __init__(self):
+        self.has_completed, self.has_failed = threading.Event(), False
+
+    def synchronize(self):
+        if not self.has_completed.wait(30) or self.has_failed:
+            raise RuntimeError("the forward pass failed")
+
+
+@pytest.fixture
+def simulate_events(monkeypatch):
+    def install_events(count):
+        events = [SimulatedEvent() for _ in range(count)]
+        monkeypatch.setattr(staging, "_record_event", Mock(side_effect=events))
+        return events
+
+    return install_events
+
+
+@pytest.mark.parametrize("memory", ["cpu"], indirect=True)
+@pytest.mark.parametrize(("direction", "status"), [("load", "hit"), ("store", "committed")])
+def test_transfer_waits_for_its_own_forward_pass_and_no_later_one(
+    client, tenant, memory, pages, simulate_events, direction, status
+):
+    transfers, view = create_transfers(tenant, 4), memory.as_strided(LAYOUT.shape, LAYOUT.strides)
+    if direction == "load":
+        run_transfers(pages.start_store, transfers)
+    expected, events = view.clone(), simulate_events(len(transfers))
+    memory.zero_()
+    pending = [getattr(pages, f"start_{direction}")(*each) for each in transfers]
+    for index, (_, transfer, _) in enumerate(transfers):
+        assert not any(each.done() for each in pending[index:])
+        # The last write of the forward pass: the state to store, or that of the pages' previous owner.
+        view[transfer.page_ids] = expected[transfer.page_ids] if direction == "store" else 1
+        events[index].has_completed.set()
+        assert set(pending[index].wait_for_statuses()) == {status}
+        assert pending[index].done()
+    if direction == "store":
+        memory.zero_()
+        for event in simulate_events(len(transfers)):
+            event.has_completed.set()
+        assert run_transfers(pages.start_load, transfers) == {"hit"}
+    assert torch.equal(view, expected)
+
+
+def test_store_behind_a_failed_forward_pass_stores_nothing(client, tenant, pages, simulate_events):
+    transfers, (event,) = create_transfers(tenant), simulate_events(1)
+    event.has_failed = True
+    event.has_completed.set()
+    assert run_transfers(pages.start_store, transfers) == {"error"}
+    assert set(client.lookup_blocks(transfers[0][0]).statuses) == {"miss"}
+
+
+def test_event_is_recorded_on_the_engines_stream(monkeypatch):
+    module, device = Mock(), torch.device("cuda", 1)
+    monkeypatch.setattr(torch, "get_device_module", lambda _: module)
+    assert staging._record_event(device) is module.Event.return_value
+    assert module.mock_calls == [
+        call.Event(blocking=True),
+        call.current_stream(device),
+        call.Event().record(module.current_stream.return_value),
     ]

@@ -4,8 +4,10 @@
 milliseconds. The code for devices has run only on CPU tensors, never on a GPU.
 """
 
+import logging
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -16,7 +18,9 @@ from kvfence._native import PageRing
 from kvfence.adapters.common import NON_FINITE_STATUS
 from kvfence.adapters.state_time import list_statuses
 from kvfence.adapters.vllm.messages import Transfer
-from kvfence.adapters.vllm.pages import PageLayout, PendingTransfer
+from kvfence.adapters.vllm.pages import FailedTransfer, PageLayout, PendingTransfer
+
+_logger = logging.getLogger("vllm.kvfence")
 
 # A slot has this size or one block.
 _SLOT_BYTES = 8 << 20
@@ -43,6 +47,19 @@ class _StagedTransfer:
         return self.statuses
 
 
+@dataclass
+class _DeferredTransfer:
+    """A transfer that starts once the engine's earlier work on the device has ended."""
+
+    started: Future[PendingTransfer]
+
+    def done(self) -> bool:
+        return self.started.done() and self.started.result().done()
+
+    def wait_for_statuses(self) -> list[str]:
+        return self.started.result().wait_for_statuses()
+
+
 def view_layer_span(tensors: list[Any], layout: PageLayout) -> Any:
     """Return a uint8 tensor from the first byte of the first layer to the last byte of the last.
 
@@ -59,8 +76,32 @@ def _needs_device_slot(pages: Any) -> bool:
     return not pages.is_cpu
 
 
+def _record_event(device: Any) -> Any:
+    """Return an event behind the work that this thread has queued on `device`, or `None` for the CPU."""
+    if device.type == "cpu":
+        return None
+    module = torch.get_device_module(device)
+    # A blocking event lets its waiter sleep instead of spinning.
+    event = module.Event(blocking=True)
+    event.record(module.current_stream(device))
+    return event
+
+
+def _start_after_event(event: Any, start: Callable[[], PendingTransfer], block_count: int) -> PendingTransfer:
+    try:
+        event.synchronize()
+        return start()
+    except Exception:
+        _logger.exception("kvfence could not start a transfer of %d blocks", block_count)
+        return FailedTransfer(block_count, "error")
+
+
 class _Pipeline:
-    """The ring, copy stream and thread of one direction. `pages` is indexed by page, layer and word."""
+    """The ring, copy stream and thread of one direction. `pages` is indexed by page, layer and word.
+
+    The copy stream never waits for another stream, which would delay the slots of all running transfers.
+    Instead, the ring gets a transfer only after that transfer's own event.
+    """
 
     def __init__(
         self,
@@ -84,17 +125,25 @@ class _Pipeline:
         self._ring = PageRing(client, operation, pages, rows, rows_per_slot, device_slot, dtype)
         self._device_module = torch.get_device_module(pages.device)
         self._stream = None if pages.is_cpu else self._device_module.Stream(pages.device)
+        self._device = pages.device
+        # Events of one stream complete in order, so one thread waits for all.
+        self._event_waiter = ThreadPoolExecutor(1, f"kvfence-{operation}-events")
         self._thread = threading.Thread(target=self._run_copies, name=f"kvfence-{operation}", daemon=True)
         self._thread.start()
 
     def start_transfer(self, keys: kvfence.KeyChain, transfer: Transfer, timeout: float) -> PendingTransfer:
-        if self._stream is not None:
-            # The copies follow the work that the engine has queued. This call does not block.
-            self._stream.wait_stream(self._device_module.current_stream(self._stream.device))
-        stream = self._ring.submit(keys, transfer.page_ids, transfer.skipped_page_count, timeout)
-        return _StagedTransfer(self._ring, stream, len(keys))
+        def submit_transfer() -> PendingTransfer:
+            stream = self._ring.submit(keys, transfer.page_ids, transfer.skipped_page_count, timeout)
+            return _StagedTransfer(self._ring, stream, len(keys))
+
+        if (event := _record_event(self._device)) is None:
+            return submit_transfer()
+        return _DeferredTransfer(
+            self._event_waiter.submit(_start_after_event, event, submit_transfer, len(keys))
+        )
 
     def close(self) -> None:
+        self._event_waiter.shutdown()
         self._ring.close()
         self._thread.join()
 
