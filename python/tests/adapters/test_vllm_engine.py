@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from vllm_driver import MODEL, Engine, Generation, create_prompt, has_cpu_kernels
+from vllm_driver import MODEL, Engine, Generation, create_prompt, has_cpu_kernels, has_offloading
 
 from kvfence.testing import LocalCluster
 
@@ -70,6 +70,24 @@ def test_second_process_reuses_prefix(
     remote_hit = writer.generate(prompt)
     assert remote_hit.load_counts == ALL_HITS
     assert remote_hit.outputs == local_hit.outputs
+
+
+def test_second_process_loads_a_prompt_that_exceeds_its_host_buffer(cluster: LocalCluster) -> None:
+    if not has_offloading():
+        pytest.skip("the tier needs vLLM 0.36")
+    tier = {
+        "kv_connector": "KvfenceOffloadingConnector",
+        "kv_connector_module_path": "kvfence.adapters.vllm.offloading",
+    }
+    # The reader's buffer holds 3 of the 8 blocks.
+    with (
+        Engine(create_settings(cluster, host_buffer_bytes=64 << 20), tier) as writer,
+        Engine(create_settings(cluster, host_buffer_bytes=20 << 20), tier) as reader,
+    ):
+        cold_run = store_prompt(writer)
+        remote_hit = reader.generate(PROMPT)
+    assert remote_hit.load_counts == ALL_HITS
+    assert remote_hit.outputs == cold_run.outputs
 
 
 def test_other_salt_misses(writer: Engine, cold_run: Generation) -> None:
@@ -153,10 +171,15 @@ def test_weight_reload_without_reset_disables_connector(
     model_directory: Path,
     method: str,
     monkeypatch: pytest.MonkeyPatch,
+    request: pytest.FixtureRequest,
 ) -> None:
     if method == "reload_weights":
         # In its default mode, vLLM 0.36 itself refuses to reload the CPU's repacked weights.
         monkeypatch.setenv("VLLM_RELOAD_MODE", "layerwise")
+        # The mode is part of the identity, so only a writer with the same mode shares blocks.
+        writer = Engine(create_settings(cluster))
+        request.addfinalizer(writer.__exit__)
+        cold_run = store_prompt(writer)
     change_weights(model_directory)
     new_prompt = create_prompt(seed=len(method))
     with Engine(create_settings(cluster), worker_extension_cls="vllm_driver.WorkerExtension") as engine:
