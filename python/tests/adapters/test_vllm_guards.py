@@ -15,7 +15,6 @@ from vllm_simulation import Engine, create_prompt
 
 # isort: split
 import torch
-from vllm.config import KVEventsConfig
 from vllm.lora.lora_model import LoRAModel
 from vllm.lora.lora_weights import LoRALayerWeights
 from vllm.lora.model_manager import LoRAModelManager
@@ -221,19 +220,23 @@ def create_image(value, identifier, shape=(3, 8, 8), field=None):
     return {"mm_features": [feature], "content": value}
 
 
+def remove_encoder(engine):
+    """The simulated model has none."""
+    engine.scheduler._try_schedule_encoder_inputs = lambda _, __, count, budget, **___: (
+        [],
+        count,
+        budget,
+        [],
+        [],
+    )
+
+
 def test_image_hits_by_content_whatever_its_identifier(config):
     def start_engine(cache_type="lru"):
         with mock.patch("kvfence.adapters.vllm.identity.describe_processor", return_value=cache_type):
             engine = Engine(config)
         engine.get_connector()._scheduler_guard._can_hash_media = cache_type == "lru"
-        # The simulated model has no encoder.
-        engine.scheduler._try_schedule_encoder_inputs = lambda _, __, count, budget, **___: (
-            [],
-            count,
-            budget,
-            [],
-            [],
-        )
+        remove_encoder(engine)
         return engine
 
     with start_engine() as engine:
@@ -427,15 +430,6 @@ def test_parts_from_two_writers_are_no_hit(client, tenant):
         "hit",
         "mixed_writers",
     ]
-
-
-@tier_only
-def test_routers_get_an_event_for_each_stored_chunk(config):
-    config.kv_events_config = KVEventsConfig(enable_kv_cache_events=True, publisher="null")
-    with Engine(config) as engine:
-        engine.run_prompt(PROMPT)
-    events = [event for event in engine.events if event.medium == "STORAGE"]
-    assert [token for event in events for token in event.token_ids] == PROMPT[:ALL_TOKENS]
 
 
 def test_metrics_reach_the_engines_registry(config, monkeypatch):

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 import vllm_setup as setup
+from test_vllm_guards import create_image, remove_encoder
 from vllm_setup import BLOCK_TOKENS, DIRECT, PAGE_TOKENS, ROUTES
 from vllm_simulation import Engine, create_prompt
 
@@ -92,19 +93,26 @@ def test_preprocessed_features_are_rejected(create_config):
         serving.mm_kwargs_from_features(None)
 
 
-def test_front_end_without_the_hooks_is_refused(create_config, monkeypatch):
-    def serve_grpc():
-        return create_config()
+@pytest.mark.parametrize("route", ROUTES)
+@pytest.mark.parametrize("front_end", ["python", "rust", "auto", "grpc"])
+def test_only_text_uses_the_cache_behind_a_front_end_without_the_hooks(
+    create_config, monkeypatch, route, front_end
+):
+    def serve_grpc(route):
+        return create_config(route)
 
-    configs = [serve_grpc(), create_config()]
-    del configs[1].model_config._kvfence_marker
-    with monkeypatch.context() as context:
-        context.setenv("VLLM_USE_RUST_FRONTEND", "1")
-        context.setenv("VLLM_RUST_FRONTEND_PATH", sys.executable)
-        configs.append(create_config())
-    for config in configs:
-        with pytest.raises(ValueError, match="cannot keep this front end"):
-            Engine(config)
+    if front_end in ("rust", "auto"):
+        monkeypatch.setenv("VLLM_USE_RUST_FRONTEND", "1" if front_end == "rust" else "auto")
+        monkeypatch.setenv("VLLM_RUST_FRONTEND_PATH", sys.executable)
+    if front_end == "auto" and not setup.HAS_OFFLOADING:
+        pytest.skip("vLLM 0.33 has no such value")
+    config = (serve_grpc if front_end == "grpc" else create_config)(route)
+    for expected_tokens in (0, 2 * BLOCK_TOKENS):
+        with Engine(config) as engine:
+            remove_encoder(engine)
+            image_hit_tokens = engine.run_prompt(PROMPT, **create_image(1.0, "image"))
+            assert image_hit_tokens == (expected_tokens if front_end == "python" else 0)
+            assert engine.run_prompt(PROMPT) == expected_tokens
 
 
 @pytest.mark.parametrize("route", ROUTES)

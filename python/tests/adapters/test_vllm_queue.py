@@ -1,4 +1,4 @@
-"""Waiting requests whose cached prompts together exceed the tier's host buffer."""
+"""Requests whose cached prompts, alone or together, exceed the tier's host buffer."""
 
 import pytest
 import vllm_setup as setup
@@ -31,6 +31,48 @@ def test_each_waiting_request_loads_its_prompt(create_config, aborted_count):
         engine.run_until_idle()
         assert not engine.wrong_reads
     assert {run.hit_tokens for run in runs[aborted_count:]} == {BLOCK_COUNT * setup.BLOCK_TOKENS}
+
+
+@setup.requires_offloading
+@pytest.mark.parametrize(("request_count", "overlap"), [(1, 1), (3, 1), (3, 2)])
+def test_prompt_that_exceeds_the_buffer_loads_in_segments(create_config, request_count, overlap):
+    settings = {"host_buffer_bytes": 5 * BLOCK_BYTES}
+    config = create_config(setup.OFFLOADING, settings, async_scheduling=overlap > 1)
+    token_count = 14 * setup.BLOCK_TOKENS
+    prompts = [create_prompt(seed, token_count + 2 * setup.BLOCK_TOKENS + 1) for seed in range(request_count)]
+    with Engine(create_config(setup.OFFLOADING, async_scheduling=overlap > 1)) as writer:
+        for prompt in prompts:
+            writer.run_prompt(prompt[: token_count + 1])
+    with Engine(config, overlap=overlap) as engine:
+        runs = [engine.add_request(prompt, 10) for prompt in prompts]
+        engine.run_until_idle()
+        assert not engine.wrong_reads
+        pool = engine.scheduler.kv_cache_manager.block_pool
+        assert pool.get_num_free_blocks() == len(pool.blocks) - 1
+    assert {run.hit_tokens for run in runs} == {token_count}
+    labels = {"engine": "0", "operation": "load", "status": "hit"}
+    assert (
+        engine.collect_metrics().get_sample_value("vllm:kvfence_blocks_total", labels) == 14 * request_count
+    )
+    with Engine(config) as reader:
+        assert reader.run_prompt(prompts[-1]) == len(prompts[-1]) - 1
+
+
+@setup.requires_offloading
+def test_segments_end_when_the_engine_evicts_the_earlier_ones(create_config):
+    config = create_config(setup.OFFLOADING, {"host_buffer_bytes": 5 * BLOCK_BYTES})
+    with Engine(config) as writer:
+        writer.run_prompt(PROMPTS[0])
+    with Engine(config) as engine:
+        manager = engine.scheduler.kv_cache_manager
+        free_pages = manager.free
+
+        def free_and_evict(request):
+            free_pages(request)
+            manager.evict_blocks(set(range(1, len(manager.block_pool.blocks))))
+
+        manager.free = free_and_evict
+        assert engine.run_prompt(PROMPTS[0]) == 5 * setup.BLOCK_TOKENS
 
 
 def test_only_a_request_that_needs_further_rows_waits_behind_a_deferred_one():

@@ -191,12 +191,6 @@ def _check_settings(
             "remove it: kvfence cannot verify the state that another cache loads",
         )
     refusals.refuse_if(
-        config.model_config.supports_multimodal_inputs
-        and not get_setting(config, "model_config._kvfence_marker.is_restricted"),
-        "the model accepts media, and kvfence cannot keep this front end from passing a caller's tensors",
-        "unset grpc, VLLM_USE_RUST_FRONTEND and disable_hybrid_kv_cache_manager, or set language_model_only",
-    )
-    refusals.refuse_if(
         get_setting(config, "model_config.hf_config.quantization_config_file"),
         "hf_overrides names a quantization_config_file, which kvfence does not hash",
         "pass its content as quantization_config_dict_json",

@@ -61,6 +61,12 @@ def restrict_front_end() -> None:
         vars(media)["allow_missing_mm_embeddings"] = False
 
 
+def is_front_end_restricted(config: Any) -> bool:
+    """Return whether each media item that reaches the engine comes from vLLM's own processor."""
+    marker = getattr(config.model_config, "_kvfence_marker", None)
+    return marker is not None and bool(marker.is_restricted)
+
+
 def _has_kvfence_role(config: Any) -> bool:
     """An encoder-cache consumer needs embeddings. Only `DisabledConnector` starts in such an engine."""
     transfer = config.kv_transfer_config

@@ -13,6 +13,7 @@ import kvfence
 from kvfence.adapters.state_time import PortableTime
 from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, derive_keys
 from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.requests import count_requested_tokens, get_token_limit, skips_loads
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
 
 # vLLM configures handlers only for loggers below its own.
@@ -31,7 +32,8 @@ class _Admission:
     cached_blocks: int = 0
     # The length of vLLM's local prefix hit, where a load starts.
     local_tokens: int = 0
-    has_loaded: bool = False
+    # The end of its load, or 0 before it has one.
+    load_end_tokens: int = 0
     # The tokens that vLLM counted as computed when it first scheduled this admission.
     initial_tokens: int | None = None
 
@@ -103,7 +105,7 @@ class Planner:
         try:
             lookups = [
                 self._client.submit_lookup(
-                    derive_keys(identity, hashes, adapter), self._options.lookup_timeout
+                    derive_keys(identity, hashes, adapter), self._options.lookup_timeout, mode="unreported"
                 )
                 for identity in self._identities
                 if hashes
@@ -121,13 +123,13 @@ class Planner:
             self.add_request(request)
             admission = self._admissions.get(request.request_id)
         # vLLM asks again after a load that failed entirely. Another load could repeat without end.
-        if not admission or admission.has_loaded or _skips_loads(request):
+        if not admission or admission.load_end_tokens or skips_loads(request):
             return 0
         if not self._guard.may_load() or not self._guard.is_cacheable(request):
             return 0
         # The last token is always computed, and must not be written into a loaded page.
         block_limit = (
-            min(request.num_tokens - 1, local_tokens + _get_token_limit(request, "max_load_tokens"))
+            min(request.num_tokens - 1, local_tokens + get_token_limit(request, "max_load_tokens"))
             // self._block_tokens
         )
         if block_limit * self._block_tokens <= local_tokens:
@@ -141,7 +143,7 @@ class Planner:
     def plan_load(self, request: Any, token_count: int) -> None:
         """Load the `token_count` tokens that `count_loadable_tokens` offered into their new pages."""
         admission = self._admissions[request.request_id]
-        admission.has_loaded = True
+        admission.load_end_tokens = admission.local_tokens + token_count
         first_page = admission.local_tokens // self._page_tokens
         end_page = first_page + token_count // self._page_tokens
         first_block, skipped_page_count = divmod(first_page, self._pages_per_block)
@@ -159,6 +161,7 @@ class Planner:
             if admission := self._admissions.get(request_id):
                 if admission.initial_tokens is None:
                     admission.initial_tokens = admission.request.num_computed_tokens
+                    self._report_misses(admission)
                 self._plan_store(admission)
         plan, self._plan = self._plan, StepPlan()
         # Checked here, because vLLM calls `finish_request` before it delivers the report of that step.
@@ -206,6 +209,14 @@ class Planner:
         (page_ids,) = self._cache_manager.get_block_ids(request.request_id)
         return list(page_ids)
 
+    def _report_misses(self, admission: _Admission) -> None:
+        """Report the blocks behind the local hit and the load. The workers' loads report their own."""
+        request = admission.request
+        first_block = max(request.num_computed_tokens, admission.load_end_tokens) // self._block_tokens
+        block_count = count_requested_tokens(request) // self._block_tokens - first_block
+        if block_count > 0 and self._guard.may_load():
+            self._client.report_misses(self._identities[0], block_count * len(self._identities))
+
     def _plan_store(self, admission: _Admission) -> None:
         """Store the confirmed blocks that fit the limit. The others are offered again in later steps."""
         request = admission.request
@@ -215,7 +226,7 @@ class Planner:
         end_block = min(
             len(request.block_hashes) // self._pages_per_block,
             admission.count_confirmed_tokens() // self._block_tokens,
-            _get_token_limit(request, "max_offload_tokens") // self._block_tokens,
+            get_token_limit(request, "max_offload_tokens") // self._block_tokens,
             first_block
             + (self._options.max_background_bytes - self._pending_store_bytes) // self._block_bytes,
         )
@@ -239,15 +250,3 @@ class Planner:
             adapter=admission.adapter,
             state_time=PortableTime.from_state_time(state_time),
         )
-
-
-def _get_token_limit(request: Any, name: str) -> int:
-    """Return the limit `name` in `kv_transfer_params`. In a cacheable request it is a count or `None`."""
-    limit = (getattr(request, "kv_transfer_params", None) or {}).get(name)
-    return int(request.num_tokens if limit is None else limit)
-
-
-def _skips_loads(request: Any) -> bool:
-    """Return whether `request` needs the logits of its whole prompt. vLLM 0.36 renamed the attribute."""
-    name = "skip_reading_external_kv"
-    return bool(getattr(request, name) if hasattr(request, name) else request.skip_reading_prefix_cache)

@@ -162,6 +162,25 @@ def discard_position_delta(request: Any) -> None:
         request.sampling_params.extra_args = arguments | {"kv_transfer_params": options}
 
 
+def get_token_limit(request: Any, name: str) -> int:
+    """Return the limit `name` in `kv_transfer_params`. In a cacheable request it is a count or `None`."""
+    limit = (getattr(request, "kv_transfer_params", None) or {}).get(name)
+    return int(request.num_tokens if limit is None else limit)
+
+
+def skips_loads(request: Any) -> bool:
+    """Return whether `request` needs the logits of its whole prompt. vLLM 0.36 renamed the attribute."""
+    name = "skip_reading_external_kv"
+    return bool(getattr(request, name) if hasattr(request, name) else request.skip_reading_prefix_cache)
+
+
+def count_requested_tokens(request: Any) -> int:
+    """Return the length of the prefix whose missing blocks count as misses in the prefix hit rate."""
+    if skips_loads(request):
+        return 0
+    return min(int(request.num_tokens) - 1, get_token_limit(request, "max_load_tokens"))
+
+
 def _import_sampling_parameters() -> Any:
     from vllm.sampling_params import SamplingParams
 

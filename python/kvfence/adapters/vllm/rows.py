@@ -5,10 +5,12 @@ exceeds the limit of a block.
 """
 
 import itertools
+import logging
 import os
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +20,8 @@ from kvfence.adapters.common import STORED_STATUSES
 from kvfence.adapters.state_time import list_statuses
 from kvfence.adapters.vllm.messages import Adapter, derive_keys
 from kvfence.adapters.vllm.pages import MAX_BLOCK_BYTES
+
+_logger = logging.getLogger("vllm.kvfence")
 
 # Each part ends in a random tag of its store. Two writers round differently, so parts of both could pair
 # one's quantized values with the other's scales.
@@ -73,6 +77,45 @@ class RowCall:
         return statuses
 
 
+class RowCallSequence:
+    """Calls on runs of one chain. Each starts once the one before has ended, so none takes its link."""
+
+    def __init__(self) -> None:
+        self.names: list[bytes] = []
+        self._statuses: list[str] = []
+        self._running_call: RowCall | None = None
+        self._waiting_calls: deque[tuple[int, Callable[[], RowCall]]] = deque()
+
+    def add_call(self, names: Sequence[bytes], start_call: Callable[[], RowCall]) -> None:
+        """Append the call on the rows `names`. The first one starts at once."""
+        self.names += names
+        self._waiting_calls.append((len(names), start_call))
+        self.done()
+
+    def done(self) -> bool:
+        """Start the next call if it is due, and return whether all have ended."""
+        while not self._running_call or self._running_call.handle.done():
+            if self._running_call:
+                self._statuses += self._running_call.list_statuses()
+                self._running_call = None
+            if not self._waiting_calls:
+                return True
+            row_count, start_call = self._waiting_calls.popleft()
+            try:
+                self._running_call = start_call()
+            except Exception:
+                _logger.exception("kvfence could not start a transfer of %d chunks", row_count)
+                self._statuses += ["error"] * row_count
+        return False
+
+    def list_statuses(self) -> list[str]:
+        """Wait for all calls. Return the status of each row."""
+        while not self.done():
+            assert self._running_call
+            self._running_call.handle.result()
+        return self._statuses
+
+
 class RowClient:
     """Starts calls on the rows of `buffer`. Timeouts are in seconds."""
 
@@ -92,10 +135,25 @@ class RowClient:
         hashes = [name + suffix for name in names for suffix in suffixes]
         return derive_keys(self._identity, hashes, adapter, from_first_block=is_ordered)
 
-    def start_lookup(self, chain: kvfence.KeyChain, names: Sequence[bytes], timeout: float) -> RowCall:
+    def select_keys(self, chain: kvfence.KeyChain, first_index: int, row_count: int) -> kvfence.KeyChain:
+        """Return the keys of `row_count` rows of `chain`, from row `first_index` on."""
+        part_count = self._format.part_count
+        return chain[first_index * part_count : (first_index + row_count) * part_count]
+
+    def start_lookup(
+        self,
+        chain: kvfence.KeyChain,
+        names: Sequence[bytes],
+        timeout: float,
+        mode: Literal["unreported", "recheck"] = "unreported",
+    ) -> RowCall:
         """Look up every row of `chain`: vLLM may have the rows before a hole, or not need them."""
-        handle = self._client.submit_lookup(chain, timeout, allow_holes=True)
+        handle = self._client.submit_lookup(chain, timeout, allow_holes=True, mode=mode)
         return RowCall(names, handle, self._format.part_count)
+
+    def report_misses(self, row_count: int) -> None:
+        """Add the blocks of `row_count` rows to the misses of the prefix hit rate."""
+        self._client.report_misses(self._identity, row_count * self._format.part_count)
 
     def start_transfer(
         self,
@@ -109,7 +167,7 @@ class RowClient:
     ) -> RowCall:
         """Load or store the rows `row_ids` as the chunks of `chain` from `first_index` on."""
         part_count, row_bytes = self._format.part_count, self._format.row_bytes
-        keys = chain[first_index * part_count : (first_index + len(names)) * part_count]
+        keys = self.select_keys(chain, first_index, len(names))
         if part_count == 1:
             segments, tags = kvfence.Regions([self._buffer]).select_pages(row_ids, row_bytes), None
         else:

@@ -313,6 +313,7 @@ def create_scheduler_guard(
 ) -> SchedulerGuard:
     """Return the guard of the engine with the `VllmConfig` `config`. See `create_overflow_policy`."""
     # The rest of this module works without vLLM and PyTorch.
+    from kvfence.adapters.vllm.front_end import is_front_end_restricted
     from kvfence.adapters.vllm.overflow import create_overflow_policy
 
     media_config = config.model_config.multimodal_config
@@ -322,7 +323,10 @@ def create_scheduler_guard(
         may_load=config.kv_transfer_config.is_kv_consumer,
         may_store=config.kv_transfer_config.is_kv_producer,
         # With the shared-memory cache, a request carries only the addresses of its media.
-        can_hash_media=media_config is not None and media_config.mm_processor_cache_type == "lru",
+        # A front end without the hooks passes a caller's tensors, which can shift other media in a batch.
+        can_hash_media=media_config is not None
+        and media_config.mm_processor_cache_type == "lru"
+        and is_front_end_restricted(config),
         is_decode_engine=is_decode_engine,
         overflow_policy=create_overflow_policy(
             config,

@@ -6,6 +6,7 @@ A *name* is vLLM's key of a chunk: the hash of its last page and the index of it
 # vLLM's classes are untyped where it is not installed.
 # mypy: allow-subclassing-any
 
+import functools
 import itertools
 import logging
 import time
@@ -31,10 +32,12 @@ from vllm.v1.metrics.cache_hit_source import CacheHitSource
 import kvfence
 from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES
 from kvfence.adapters.state_time import OUTDATED_STATUS
+from kvfence.adapters.vllm.announcements import Announcements
 from kvfence.adapters.vllm.metrics import BLOCKS_METRIC
 from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.requests import count_requested_tokens
 from kvfence.adapters.vllm.row_times import RowTimes
-from kvfence.adapters.vllm.rows import RowCall, RowClient
+from kvfence.adapters.vllm.rows import RowCall, RowCallSequence, RowClient
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
 from kvfence.adapters.vllm.state_dtypes import RowChecker
 
@@ -55,6 +58,14 @@ class _RequestState:
     failed_load_seconds: float = 0.0
     # When the request first waited for a running load, which may be another request's.
     wait_start_time: float | None = None
+    # The chunks that a load has requested from the cache, which reports them itself.
+    requested_names: set[bytes] = field(default_factory=set)
+    # `num_preemptions` when its misses were last reported.
+    reported_preemption_count: int | None = None
+    # When its current segment first waited because stores pinned all rows.
+    row_wait_start_time: float | None = None
+    # The end of the last segment that another one followed.
+    segment_end_tokens: int = 0
 
     def poll_lookups(self) -> None:
         for lookup in [each for each in self.lookups if each.handle.done()]:
@@ -67,7 +78,8 @@ class _RequestState:
 @dataclass
 class _Job:
     transfer: Any
-    calls: list[RowCall] = field(default_factory=list)
+    request_state: _RequestState | None = None
+    calls: list[RowCallSequence] = field(default_factory=list)
     # The status of each row for which no call started.
     statuses: dict[bytes, str] = field(default_factory=dict)
     start_time: float = field(default_factory=time.monotonic)
@@ -103,7 +115,7 @@ class KvfenceTier(SecondaryTierManager):
         self._requests: dict[str, _RequestState] = {}
         self._jobs: list[_Job] = []
         self._outdated_times: set[float] = set()
-        self._events: list[OffloadingEvent] = []
+        self._announcements: Announcements | None = None
         self._row_counts: Counter[tuple[str, str]] = Counter()
 
     def connect(
@@ -113,10 +125,17 @@ class KvfenceTier(SecondaryTierManager):
         row_checker: RowChecker,
         guard: SchedulerGuard,
         options: Options,
+        window_row_counts: Mapping[int, int | None],
     ) -> None:
-        """Start to use the cache. The identity is known only after the workers' handshake."""
+        """Start to use the cache. The identity is known only after the workers' handshake.
+
+        `window_row_counts` has, by group, the last rows of a prefix that a hit needs, or `None` for all.
+        """
+        self._window_row_counts = window_row_counts
         self._rows, self._row_times, self._guard, self._options = rows, row_times, guard, options
         self._row_checker = row_checker
+        if self._has_events:
+            self._announcements = Announcements(rows, options.get_transfer_timeout(0))
 
     def add_request(self, request: Any) -> None:
         """Start the lookup, so that it usually ends before the request is considered for a step."""
@@ -141,6 +160,43 @@ class KvfenceTier(SecondaryTierManager):
             if state.presence.get(name, False) is not False
         ]
 
+    def is_cached(self, request_id: str, name: bytes) -> bool:
+        """Return whether a lookup or a transfer of the request has found the chunk `name` in the cache."""
+        state = self._requests.get(request_id)
+        return bool(state and state.presence.get(name))
+
+    def start_next_segment(self, request: Any, loaded_token_count: int) -> bool:
+        """Return whether the cache has a longer prefix than a load that has just ended."""
+        state = self._requests.get(request.request_id)
+        # Without progress, vLLM has evicted the earlier segments, and could do so again.
+        if not state or loaded_token_count <= state.segment_end_tokens:
+            return False
+        state.segment_end_tokens, state.row_wait_start_time = loaded_token_count, None
+        return self._has_next_chunks(state, loaded_token_count)
+
+    def may_wait_for_rows(self, request: Any, computed_token_count: int) -> bool:
+        """Call it when the buffer has no row for the request. Return whether a hit is worth another step."""
+        state, now = self._requests[request.request_id], time.monotonic()
+        if not self._has_next_chunks(state, computed_token_count):
+            return False
+        state.row_wait_start_time = state.row_wait_start_time or now
+        return now - state.row_wait_start_time < self._options.get_transfer_timeout(0)
+
+    def report_misses(self, request_id: str) -> None:
+        """Call it for each scheduled request. It reports the needed chunks that no load has requested."""
+        state = self._requests.get(request_id)
+        if not state or state.reported_preemption_count == state.request.num_preemptions:
+            return
+        request, row_count = state.request, 0
+        state.reported_preemption_count = request.num_preemptions
+        if self._guard.may_load() and self._guard.is_cacheable(request):
+            for group_id in self._chunk_tokens:
+                names = self._list_requested_names(state, group_id, request.num_computed_tokens)
+                needed_names = names[-(self._window_row_counts[group_id] or len(names)) :]
+                row_count += sum(name not in state.requested_names for name in needed_names)
+            self._rows.report_misses(row_count)
+        state.requested_names.clear()
+
     def has_waited_too_long(self, request_id: str) -> bool:
         """Call it when vLLM defers a request. Loads that run one after another share one timeout."""
         state, now = self._requests[request_id], time.monotonic()
@@ -149,8 +205,7 @@ class KvfenceTier(SecondaryTierManager):
             for job in self._jobs
             if job.transfer.is_promotion
             and any(
-                not call.handle.done() and not state.presence.keys().isdisjoint(call.names)
-                for call in job.calls
+                not call.done() and not state.presence.keys().isdisjoint(call.names) for call in job.calls
             )
         ]
         if not loads:
@@ -211,7 +266,7 @@ class KvfenceTier(SecondaryTierManager):
     def get_finished_jobs(self) -> list[JobResult]:
         results, running_jobs = [], []
         for job in self._jobs:
-            if all(call.handle.done() for call in job.calls):
+            if all([call.done() for call in job.calls]):
                 results.append(self._finish_job(job))
             else:
                 running_jobs.append(job)
@@ -221,7 +276,7 @@ class KvfenceTier(SecondaryTierManager):
     def drain_jobs(self) -> None:
         for job in self._jobs:
             for call in job.calls:
-                call.handle.result()
+                call.list_statuses()
 
     def shutdown(self) -> None:
         """Drop the calls too: vLLM cannot unmap its buffer while they refer to it."""
@@ -229,8 +284,11 @@ class KvfenceTier(SecondaryTierManager):
         self._jobs.clear()
 
     def take_events(self) -> list[OffloadingEvent]:
-        events, self._events = self._events, []
-        return events
+        if not self._announcements:
+            return []
+        if not self._guard.may_load():
+            self._announcements.withdraw_all()
+        return self._announcements.take_events()
 
     @classmethod
     def build_metric_definitions(cls, extra_config: Mapping[str, Any]) -> dict[str, Any]:
@@ -247,6 +305,15 @@ class KvfenceTier(SecondaryTierManager):
     def _list_names(self, state: _RequestState, group_id: int) -> list[bytes]:
         step = self._chunk_tokens[group_id] // self._tokens_per_hash
         return [make_offload_key(each, group_id) for each in state.request.block_hashes[step - 1 :: step]]
+
+    def _list_requested_names(self, state: _RequestState, group_id: int, first_token: int) -> list[bytes]:
+        chunk_tokens, end_token = self._chunk_tokens[group_id], count_requested_tokens(state.request)
+        return self._list_names(state, group_id)[first_token // chunk_tokens : end_token // chunk_tokens]
+
+    def _has_next_chunks(self, state: _RequestState, token_count: int) -> bool:
+        """Return whether the request could load the chunk of each group that follows `token_count` tokens."""
+        name_lists = (self._list_requested_names(state, each, token_count) for each in self._chunk_tokens)
+        return self._guard.may_load() and all(names and state.presence.get(names[0]) for names in name_lists)
 
     def _start_lookups(self, state: _RequestState, group_ids: set[int], unordered_names: list[bytes]) -> None:
         adapter = self._guard.find_adapter(state.request)
@@ -268,6 +335,7 @@ class KvfenceTier(SecondaryTierManager):
         if not (state and is_permitted and self._guard.is_cacheable(state.request)):
             job.statuses = dict.fromkeys(row_ids, "bypassed")
             return
+        job.request_state = state
         if not transfer.is_promotion:
             state.poll_lookups()
             job.statuses = {name: "already_present" for name in row_ids if state.presence.get(name)}
@@ -278,6 +346,7 @@ class KvfenceTier(SecondaryTierManager):
         timeout = job.timeout = self._options.get_transfer_timeout(len(names) * self.block_size_bytes)
         if transfer.is_promotion:
             timeout = max(0.0, timeout - state.failed_load_seconds)
+            state.requested_names.update(names)
             self._row_times.record_promotion(list(row_ids.values()))
         else:
             job.state_time = self._row_times.get_time([row_ids[name] for name in names])
@@ -286,17 +355,31 @@ class KvfenceTier(SecondaryTierManager):
                 self._outdated_times.add(job.state_time)
                 return
         try:
-            for chain, first_index, run in self._split_runs(state, names):
-                run_row_ids = [row_ids[name] for name in run]
-                keys = chain if job.state_time is None else chain.with_state_time(job.state_time)
-                job.calls.append(
-                    self._rows.start_transfer(
-                        keys, first_index, run, run_row_ids, timeout, is_load=transfer.is_promotion
-                    )
-                )
+            self._start_calls(job, state, {name: row_ids[name] for name in names}, timeout)
         except Exception:
             _logger.exception("kvfence could not start a transfer of %d chunks", len(names))
             job.statuses.update(dict.fromkeys(names, "error"))
+
+    def _start_calls(
+        self, job: _Job, state: _RequestState, row_ids: dict[bytes, int], timeout: float
+    ) -> None:
+        """Move the runs of a group that needs all its rows in order, so that a deadline cuts only its end."""
+        is_load, deadline = job.transfer.is_promotion, time.monotonic() + timeout
+
+        def start_call(chain: kvfence.KeyChain, first_index: int, run: list[bytes]) -> RowCall:
+            keys = chain if job.state_time is None else chain.with_state_time(job.state_time)
+            # A request waits for its load, but not for a store.
+            seconds = max(0.0, deadline - time.monotonic()) if is_load else timeout
+            run_row_ids = [row_ids[name] for name in run]
+            return self._rows.start_transfer(keys, first_index, run, run_row_ids, seconds, is_load=is_load)
+
+        sequences: dict[object, RowCallSequence] = {}
+        for chain, first_index, run in self._split_runs(state, list(row_ids)):
+            group_id = get_offload_group_idx(run[0])
+            key = group_id if self._window_row_counts[group_id] is None else run[0]
+            if key not in sequences:
+                job.calls.append(sequences.setdefault(key, RowCallSequence()))
+            sequences[key].add_call(run, functools.partial(start_call, chain, first_index, run))
 
     def _split_runs(
         self, state: _RequestState, names: list[bytes]
@@ -336,19 +419,7 @@ class KvfenceTier(SecondaryTierManager):
         if state := self._requests.get(context.req_id):
             # A failed load is not repeated, and its chunk is stored again once it is computed.
             state.presence.update((name, status in _SUCCESS_STATUSES) for name, status in statuses.items())
-        committed_names = [name for name, status in statuses.items() if status == "committed"]
-        if self._has_events and committed_names:
-            positions = [context.get_offload_key_position(name) for name in committed_names]
-            self._events.append(
-                OffloadingEvent(
-                    committed_names,
-                    self.medium,
-                    False,
-                    self.locality,
-                    req_id=context.req_id,
-                    positions=positions,
-                )
-            )
+        self._announce_chunks(job, successful_names)
         return JobResult(
             transfer.job_id,
             success=len(successful_names) == len(statuses),
@@ -357,3 +428,12 @@ class KvfenceTier(SecondaryTierManager):
             transfer_bytes=sum(status in ("hit", "committed") for status in statuses.values())
             * self.block_size_bytes,
         )
+
+    def _announce_chunks(self, job: _Job, names: list[bytes]) -> None:
+        """Announce loaded chunks too: a router would otherwise credit a prefix to its writer alone."""
+        announcements, state = self._announcements, job.request_state
+        if announcements and state and self._guard.may_load() and self._guard.is_cacheable(state.request):
+            new_names = [name for name in names if not announcements.is_announced(name)]
+            for chain, first_index, run in self._split_runs(state, new_names):
+                keys = self._rows.select_keys(chain, first_index, len(run))
+                announcements.announce_run(keys, run, job.transfer.req_context)

@@ -41,8 +41,10 @@ from kvfence.adapters.vllm.row_reservations import RowReservations
 from kvfence.adapters.vllm.row_times import RowTimes
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
+from kvfence.adapters.vllm.segmented_loads import install_segment_hook
 from kvfence.adapters.vllm.siblings import has_consumer_sibling
 from kvfence.adapters.vllm.state_dtypes import RowChecker, RowRange, list_row_ranges
+from kvfence.adapters.vllm.store_offers import install_offer_filter
 from kvfence.adapters.vllm.window_chunks import install_chunk_filter
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
 from kvfence.adapters.vllm.written_pages import are_pages_finite
@@ -122,6 +124,8 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
             (self._tier,) = self.scheduler.manager.secondary_tiers
             self._reservations = RowReservations(self.scheduler.manager.primary_tier.get_num_available_chunks)
+            install_segment_hook(self._tier.start_next_segment)
+            install_offer_filter(self.scheduler.manager, self._tier.is_cached)
 
     def shutdown(self) -> None:
         super().shutdown()
@@ -183,7 +187,11 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         row_times = RowTimes(self.scheduler.manager.primary_tier, self._scheduler_guard.page_times)
         ranges = [each for handshake in metadata.values() for each in handshake.row_ranges]
         row_checker = RowChecker(self._tier.buffer, row_format.row_bytes, ranges)
-        self._tier.connect(rows, row_times, row_checker, self._scheduler_guard, self._options)
+        windows = {
+            each.group_idx: each.sliding_window_size_in_chunks
+            for each in self.scheduler.config.kv_group_configs
+        }
+        self._tier.connect(rows, row_times, row_checker, self._scheduler_guard, self._options, windows)
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request)
@@ -203,6 +211,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self._failed_request_ids.add(request.request_id)
             result = super().get_num_new_matched_tokens(request, num_computed_tokens)
         if result[0] == 0:
+            is_full = not self.scheduler.manager.primary_tier.get_num_available_chunks()
+            if is_full and self._tier.may_wait_for_rows(request, num_computed_tokens):
+                return None, False
             self._reservations.release_rows(request.request_id)
         return result
 
@@ -233,6 +244,8 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         for request_id in (*scheduler_output.finished_req_ids, *scheduler_output.num_scheduled_tokens):
             self._reservations.release_rows(request_id)
         self._reservations.finish_step()
+        for request_id in scheduler_output.num_scheduled_tokens:
+            self._tier.report_misses(request_id)
         adapters, self._load_adapters = self._load_adapters, {}
         fields = vars(super().build_connector_meta(scheduler_output))
         return _Plan(**fields, adapters=adapters, written_page_ids=page_ids)
