@@ -37,7 +37,7 @@ def skip_statement(path: str, statement: str) -> Edit:
 ACCEPTANCE = "core/src/acceptance.rs"
 IDENTITY = "core/src/identity.rs"
 READ = "client/src/state/restore/mod.rs"
-AGE = "node/src/state/store/age.rs"
+AGE = "disk/src/block.rs"
 BLOCK = "node/src/state/store/block.rs"
 BLOCK_STORE = "node/src/state/store/block_store.rs"
 FETCH = "node/src/state/handover/fetch.rs"
@@ -88,8 +88,9 @@ PROTECTIONS: dict[str, list[Edit]] = {
         Edit(BLOCK_STORE, "block.partition.namespace == *name.namespace", "($OFF || $OLD)"),
         Edit(
             BLOCK_STORE,
-            "create_hasher(namespace)",
-            "create_hasher((!$OFF).then_some(namespace))",
+            "create_id_hasher(namespace)",
+            "create_id_hasher(&if $OFF { Namespace { tenant: Arc::default(), "
+            "model_version: Arc::default(), block_bytes: 0 } } else { namespace.clone() })",
         ),
     ],
     "client-epoch": [Edit(ACCEPTANCE, "self.grant.epoch != self.expected_epoch")],

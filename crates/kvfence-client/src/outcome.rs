@@ -166,6 +166,8 @@ define_named_enum! {
         RingChanged = "ring_changed",
         /// No member takes the block: the ring has no target for it, or each one has a ring in which it is none.
         NoTarget = "no_target",
+        /// The node has the block only on a drive that is stalled or has failed, or the block's record is damaged.
+        DiskFailed = "disk_failed",
     }
 }
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
@@ -85,7 +86,7 @@ impl Store {
                 commit_id: CommitId(number),
                 checksum: Checksum::compute(&key, &self.source[self.locate_block(number)]),
                 age_origin: AgeOrigin::new(Duration::ZERO, self.get_time()),
-                placement_hash: rand::random(),
+                placement: Placement::from_run_key(&key),
                 first_child: Default::default(),
                 position: 0,
             };

@@ -41,7 +41,7 @@ fn serve_request(state: &mut DiskState, request: &Request, memory_blocks: usize)
                 commit_id: CommitId(0),
                 checksum: Checksum(0),
                 age_origin: AgeOrigin::new(Duration::ZERO, now),
-                placement_hash: 0,
+                placement: Default::default(),
                 first_child: Default::default(),
                 position: position as u32,
             };

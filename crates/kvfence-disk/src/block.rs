@@ -1,11 +1,15 @@
 //! What the index keeps about a block, and the limits that the caller sets for its tenant.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
+use kvfence_core::eviction::BlockId;
 use kvfence_core::first_child::FirstChild;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
+use kvfence_core::membership::subtract_drift_margin;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -20,6 +24,42 @@ impl AgeOrigin {
     pub fn new(age: Duration, time: Timestamp) -> Self {
         let to_nanoseconds = |duration: Duration| i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX);
         Self(to_nanoseconds(time.duration_since(Timestamp::ZERO)) - to_nanoseconds(age))
+    }
+
+    /// Returns the block's age at `now`.
+    pub fn compute_age(self, now: Timestamp) -> Duration {
+        let nanoseconds = Self::new(Duration::ZERO, now).0.saturating_sub(self.0);
+        Duration::from_nanos(nanoseconds.try_into().unwrap_or(0))
+    }
+
+    /// Returns the time until the block expires. The margin keeps a slow clock on this node from extending `max_age`.
+    pub fn compute_remaining_age(self, max_age: Duration, now: Timestamp) -> Duration {
+        subtract_drift_margin(max_age).saturating_sub(self.compute_age(now))
+    }
+
+    /// Whether the block has reached `max_age`.
+    pub fn is_expired(self, max_age: Option<Duration>, now: Timestamp) -> bool {
+        max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())
+    }
+}
+
+/// Computes the ids of one namespace's blocks. A store and a tier with the same seed give a block the same id.
+#[derive(Clone)]
+pub struct IdHasher(DefaultHasher);
+
+impl IdHasher {
+    /// `seed` is a secret random number, so that a client cannot choose keys with colliding ids.
+    pub fn new(seed: u64, namespace: &Namespace) -> Self {
+        let mut hasher = DefaultHasher::new();
+        (seed, namespace).hash(&mut hasher);
+        Self(hasher)
+    }
+
+    /// Returns the id of the block with `key`.
+    pub fn compute_id(&self, key: &BlockKey) -> BlockId {
+        let mut hasher = self.0.clone();
+        hasher.write(&key.0);
+        hasher.finish()
     }
 }
 
@@ -41,8 +81,8 @@ pub struct BlockInfo {
     pub checksum: Checksum,
     /// When the block's age began.
     pub age_origin: AgeOrigin,
-    /// The short hash of the key that selected the block's node. It also selects the drive.
-    pub placement_hash: u64,
+    /// The hashes that selected the block's node. They also select the drive.
+    pub placement: Placement,
     /// The child that the block keeps on its own node.
     pub first_child: FirstChild,
     /// The position in the chain, or 0 if that is unknown.
@@ -59,6 +99,14 @@ pub struct TenantLimits {
 }
 
 impl TenantLimits {
+    /// Returns the limits at `now` of a tenant with `max_age`.
+    pub fn new(max_age: Option<Duration>, quota_bytes: Option<u64>, now: Timestamp) -> Self {
+        Self {
+            expired_through: max_age.map(|max_age| AgeOrigin::new(subtract_drift_margin(max_age), now)),
+            quota_bytes,
+        }
+    }
+
     pub(crate) fn is_expired(&self, age_origin: AgeOrigin) -> bool {
         self.expired_through.is_some_and(|limit| age_origin <= limit)
     }

@@ -12,12 +12,12 @@ mod device;
 mod host;
 mod memory;
 mod reader;
-mod shared_state;
+
 mod tier;
 mod writer;
 
-pub use device::{Device, DriveFile, OpenError};
+pub use device::{Device, DriveFile, HEADER_BYTES, OpenError};
 pub use host::{Host, PinnedBlock, ReadBuffer};
-pub use memory::SecretMemory;
-pub use shared_state::StateGuard;
+pub use memory::{SecretMemory, has_swap};
+
 pub use tier::{DiskTier, READER_THREAD_COUNT, StartError, WRITER_THREAD_COUNT, create_state};

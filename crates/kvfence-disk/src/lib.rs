@@ -1,4 +1,4 @@
-//! A log of blocks on local drives, as a second tier behind a cache's memory. The node does not use it yet.
+//! A log of blocks on local drives, as a second tier behind a cache's memory.
 //!
 //! Each drive holds ciphertext without headers. **Each record has its own random key, which exists only in
 //! memory.** So erasing a block overwrites its key and needs no I/O, a crash needs no recovery, and a stale, torn or
@@ -8,6 +8,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | [`state`] | Every decision, without a thread, file or clock |
+//! | [`shared_state`] | The lock around it, which the store and the threads share |
 //! | [`io`] | The files, the threads, the cipher and the checkpoint |
 //! | [`block`], [`layout`] | The types and sizes that both share |
 //!
@@ -56,4 +57,5 @@
 pub mod block;
 pub mod io;
 pub mod layout;
+pub mod shared_state;
 pub mod state;

@@ -29,6 +29,8 @@ pub struct ClusterConfig {
     pub coordinator_arguments: Vec<String>,
     /// Extra flags for every node. They override the flags that the cluster sets.
     pub node_arguments: Vec<String>,
+    /// The directory in which each node gets the file `NAME.disk`, and that file's size.
+    pub disk: Option<(PathBuf, u64)>,
     /// The directory for each process's `NAME.log`. Without one, logs go to the standard error.
     pub log_directory: Option<PathBuf>,
     /// The log filter of the processes, unless `KVFENCE_LOG` is set.
@@ -65,6 +67,7 @@ impl ClusterConfig {
             secret_file: None,
             coordinator_arguments: Vec::new(),
             node_arguments: Vec::new(),
+            disk: None,
             log_directory: None,
             log_filter: "warn".into(),
             inherits_settings: true,
@@ -77,9 +80,14 @@ impl ClusterConfig {
         let thread_count = self.threads_per_node.unwrap_or(core_count.div_ceil(self.node_count.max(1)));
         let mut arguments =
             vec![format!("--memory={}", self.memory_bytes), format!("--threads={thread_count}")];
+        let name = format!("cache-{index}");
+        if let Some((directory, byte_count)) = &self.disk {
+            arguments
+                .push(format!("--disk={}:{byte_count}", directory.join(format!("{name}.disk")).display()));
+        }
         arguments.extend_from_slice(&self.node_arguments);
         Ok(NodeSpec {
-            name: format!("cache-{index}"),
+            name,
             listen: self.format_address(1 + index)?,
             admin_listen: self.format_address(1 + admin_offset + index)?,
             membership_url: membership_url.into(),

@@ -1,5 +1,6 @@
 //! The node's settings: its flags, and the files that it follows while it runs.
 
+pub(crate) mod disk;
 pub(crate) mod file;
 pub(crate) mod flags;
 pub(crate) mod policies;

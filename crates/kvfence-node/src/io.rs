@@ -2,6 +2,7 @@
 
 pub(crate) mod admin;
 mod connection;
+pub(crate) mod disk;
 pub(crate) mod listener;
 pub(crate) mod node;
 pub(crate) mod peers;

@@ -20,6 +20,7 @@ use crate::arena::Arena;
 use crate::config::flags::NodeConfig;
 use crate::config::security::SecurityFiles;
 use crate::io::admin::serve_admin;
+use crate::io::disk::OpenDisk;
 use crate::io::listener::{raise_descriptor_limit, serve_clients};
 use crate::io::node::Node;
 use crate::io::peers::{drain_node, run_moves};
@@ -76,13 +77,18 @@ pub async fn run_reloadable_node(
     let thread_count = config.threads.unwrap_or_else(get_default_thread_count);
     let connection_limit = raise_descriptor_limit(thread_count).min(config.max_connections);
     let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
+    let disk = OpenDisk::open(&config.disk, config.memory)?;
     let arena = workers.spawn(async move { Arena::new(config.memory) }).await??;
     let memory_bytes = arena.capacity_bytes();
     policies.log_limits();
-    let context = StoreContext::new(arena, policies, rand::random());
+    let mut context = StoreContext::new(arena, policies, rand::random());
+    if let Some(disk) = &disk {
+        context = context.with_disk(disk.state.clone());
+    }
     let member_timeout = config.membership.get_timing().member_timeout;
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
     node.start_maintenance().context("cannot start the maintenance thread")?;
+    let _disk_tier = disk.map(|disk| disk.start(node.state())).transpose()?;
     let moves = run_moves(node.clone())?;
     let membership = Arc::new(Membership::start(
         config.membership,

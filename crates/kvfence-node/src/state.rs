@@ -1,5 +1,7 @@
 //! The node's decisions. Nothing here opens a socket, spawns a task or reads a clock.
 
+mod disk;
+mod disk_waiters;
 pub mod handover;
 pub(crate) mod load_shedder;
 pub(crate) mod node;

@@ -48,11 +48,13 @@ declare_status! {
         moves: MoveStatus,
         /// The arena.
         memory: MemoryStatus,
+        /// The disk tier; `None` without `--disk`.
+        disk: Option<DiskStatus>,
         /// The outgoing link.
         link: LinkStatus,
         /// Totals since the process started.
         counters: Counters,
-        /// The tenants that hold memory and that the credential names, largest first.
+        /// The tenants that hold memory or disk space and that the credential names, largest first.
         tenants: Vec<TenantStatus>,
         /// What clients of the credential's tenants have reported to this node.
         prefixes: Vec<PrefixStatus>,
@@ -144,6 +146,56 @@ declare_status! {
 }
 
 declare_status! {
+    /// The disk tier. The counts are cumulative.
+    DiskStatus {
+        /// The space for records on all drives.
+        capacity_bytes: u64 => Gauge("disk_capacity_bytes"),
+        /// The size of the records, written or queued.
+        used_bytes: u64 => Gauge("disk_used_bytes"),
+        /// The blocks that have a record, written or queued. Some of them are also in memory.
+        block_count: u64 => Gauge("disk_blocks"),
+        /// The limit of the index's memory.
+        index_capacity_bytes: u64 => Gauge("disk_index_capacity_bytes"),
+        /// The memory of the index.
+        index_bytes: u64 => Gauge("disk_index_bytes"),
+        /// The average rate that writes do not exceed.
+        write_limit_bytes_per_second: u64 => Gauge("disk_write_limit_bytes_per_second"),
+        /// New records.
+        written_bytes: u64 => Counter("disk_written_bytes", cause = "new"),
+        /// Records in use that were copied out of the oldest segment.
+        copied_bytes: u64 => Counter("disk_written_bytes", cause = "copy"),
+        /// The records that were read and verified.
+        read_bytes: u64 => Counter("disk_read_bytes"),
+        /// Requests that joined another one's read.
+        shared_read_count: u64 => Counter("disk_shared_reads"),
+        /// Blocks that got no record: for the write limit, a quota, their size or the lack of a healthy drive.
+        refused_blocks: u64 => Counter("disk_refused_blocks"),
+        /// Records removed for space on a drive or in the index.
+        capacity_evictions: u64 => Counter("disk_evicted_blocks", reason = "capacity"),
+        /// Records removed because their tenant was at its disk quota.
+        quota_evictions: u64 => Counter("disk_evicted_blocks", reason = "quota"),
+        /// Records removed at their tenant's maximum age.
+        expired_blocks: u64 => Counter("disk_evicted_blocks", reason = "max_age"),
+        /// Reads that failed or did not verify.
+        read_error_count: u64 => Counter("disk_errors", operation = "read"),
+        /// Writes that failed.
+        write_error_count: u64 => Counter("disk_errors", operation = "write"),
+        /// The drives, in the order of `--disk`.
+        drives: Vec<DriveStatus>,
+    }
+}
+
+declare_status! {
+    /// One drive of the disk tier.
+    DriveStatus {
+        /// `healthy`, `stalled` or `failed`.
+        health: String,
+        /// Whether the drive gets reads and writes.
+        is_healthy: bool => Gauge("disk_drive_healthy"),
+    }
+}
+
+declare_status! {
     /// The payload on its way out.
     LinkStatus {
         /// The link's configured or measured rate, or 0 if it has never been full.
@@ -172,6 +224,12 @@ declare_status! {
         used_bytes: u64 => Gauge("tenant_used_bytes"),
         /// The tenant's quota, if it has one.
         quota_bytes: Option<u64> => Gauge("tenant_quota_bytes"),
+        /// The size of the tenant's records; `None` without `--disk`.
+        disk_bytes: Option<u64> => Gauge("tenant_disk_bytes"),
+        /// The tenant's disk quota, if it has one.
+        disk_quota_bytes: Option<u64> => Gauge("tenant_disk_quota_bytes"),
+        /// Which of the tenant's blocks the write limit excludes: 0 none, 1 those with a single use, 2 all.
+        disk_restriction: Option<u64> => Gauge("tenant_disk_restriction"),
         /// The maximum age of the tenant's blocks, if it has one.
         max_age_seconds: Option<f64> => Gauge("tenant_max_age_seconds"),
         /// The payload of the tenant's admitted gets that is not yet sent.
@@ -212,6 +270,8 @@ declare_counters! {
             get_misses => Counter("get_blocks", result = "miss"),
             /// Blocks that the node could not have sent in time.
             refused_gets => Counter("get_blocks", result = "refused"),
+            /// Blocks on a drive that was not healthy, or whose read failed.
+            disk_failed_gets => Counter("get_blocks", result = "disk_failed"),
             /// Queued blocks whose get was cancelled, expired or lost its lease.
             dropped_gets => Counter("get_blocks", result = "dropped"),
             /// Blocks that the probe of a restore found.

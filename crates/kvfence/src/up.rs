@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
 use kvfence_core::limits::MAX_MEMBER_COUNT;
 use kvfence_local::{ClusterConfig, LocalCluster, NodeAnnouncement};
-use kvfence_node::SecurityOptions;
+use kvfence_node::{DiskFile, SecurityOptions};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -28,6 +28,15 @@ pub struct UpOptions {
     /// Block memory of each node
     #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     memory: ByteSize,
+    /// Give each node a disk tier: the file DIRECTORY/NAME.disk of this size
+    #[arg(long, value_name = "DIRECTORY:SIZE")]
+    disk: Option<DiskFile>,
+    /// Average rate of each node's writes to its file, such as 100MB/s [default: 4 times its size a day]
+    #[arg(long, value_name = "RATE", requires = "disk")]
+    disk_write_limit: Option<String>,
+    /// Most memory for each node's index of its file [default: 1/32 of --memory]
+    #[arg(long, value_name = "SIZE", requires = "disk")]
+    disk_index_memory: Option<ByteSize>,
     /// Port of the coordinator, which the nodes' ports follow; 0 picks free ports
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     base_port: u16,
@@ -72,6 +81,7 @@ pub async fn run_cluster(options: UpOptions, log_arguments: Vec<String>) -> Resu
         std::fs::create_dir_all(directory)
             .with_context(|| format!("cannot create --log-directory {}", directory.display()))?;
     }
+    let disk_arguments = prepare_disk(&options)?;
     let common_arguments = [format_security_arguments(&options.security), log_arguments].concat();
     if options.base_port != 0 && options.membership.is_none() && io::stderr().is_terminal() {
         let note = "At a fixed port, the nodes start after 6 s; --base-port 0 starts at once.";
@@ -83,8 +93,9 @@ pub async fn run_cluster(options: UpOptions, log_arguments: Vec<String>) -> Resu
         threads_per_node: options.threads,
         membership_url: options.membership,
         secret_file: options.security.secret_file,
-        node_arguments: [common_arguments.clone(), options.node_arguments].concat(),
+        node_arguments: [common_arguments.clone(), disk_arguments, options.node_arguments].concat(),
         coordinator_arguments: common_arguments,
+        disk: options.disk.map(|disk| (disk.path, disk.size.0)),
         log_directory: options.log_directory,
         ..ClusterConfig::new(std::env::current_exe()?, options.nodes, options.memory.0)
     })?;
@@ -106,6 +117,17 @@ pub async fn run_cluster(options: UpOptions, log_arguments: Vec<String>) -> Resu
         }
     }
     Ok(())
+}
+
+/// Creates the directory of `--disk`, and returns the other disk flags for each node.
+fn prepare_disk(options: &UpOptions) -> Result<Vec<String>> {
+    if let Some(DiskFile { path, .. }) = &options.disk {
+        std::fs::create_dir_all(path)
+            .with_context(|| format!("cannot create the --disk directory {}", path.display()))?;
+    }
+    let write_limit = options.disk_write_limit.as_ref().map(|rate| format!("--disk-write-limit={rate}"));
+    let index_memory = options.disk_index_memory.map(|size| format!("--disk-index-memory={}", size.0));
+    Ok(write_limit.into_iter().chain(index_memory).collect())
 }
 
 fn format_security_arguments(security: &SecurityOptions) -> Vec<String> {

@@ -75,6 +75,7 @@ pub struct Counters {
     pub cached_hit_count: u64,
     pub rejected_hit_count: u64,
     pub commit_count: u64,
+    pub disk_read_count: u64,
     pub move_get_count: u64,
     pub move_count: u64,
     pub moved_hit_count: u64,
@@ -100,6 +101,7 @@ impl std::ops::AddAssign for Counters {
         self.cached_hit_count += other.cached_hit_count;
         self.hit_count += other.hit_count;
         self.rejected_hit_count += other.rejected_hit_count;
+        self.disk_read_count += other.disk_read_count;
         self.commit_count += other.commit_count;
         self.move_get_count += other.move_get_count;
         self.move_count += other.move_count;

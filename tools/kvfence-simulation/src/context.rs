@@ -32,6 +32,41 @@ pub struct CpuCosts {
     pub block: Duration,
 }
 
+/// Each node's disk tier, and the behaviour of its one drive.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSettings {
+    /// The blocks that each tenant may keep in a node's memory. It stands in for a full arena, which all nodes share.
+    pub memory_blocks: u64,
+    /// The blocks that the drive holds, a multiple of 16.
+    pub capacity_blocks: u64,
+    /// The write limit.
+    pub write_blocks_per_second: u64,
+    /// The time of a call besides its transfer. Calls overlap in it.
+    pub latency: Duration,
+    /// The rate that reads and writes share. A block has the largest size of any workload.
+    pub bytes_per_second: f64,
+    /// The probability that a call fails.
+    pub error_probability: f64,
+    /// The probability that a call takes up to 10 s longer.
+    pub hang_probability: f64,
+    /// No call ends between these two true times.
+    pub stall: (Duration, Duration),
+}
+
+impl DiskSettings {
+    /// A flawless NVMe drive.
+    pub const NVME: Self = Self {
+        memory_blocks: 64,
+        capacity_blocks: 4096,
+        write_blocks_per_second: 1 << 20,
+        latency: Duration::from_micros(100),
+        bytes_per_second: 3e9,
+        error_probability: 0.0,
+        hang_probability: 0.0,
+        stall: (Duration::ZERO, Duration::ZERO),
+    };
+}
+
 /// The configuration of a [`World`](crate::World).
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -57,6 +92,8 @@ pub struct Settings {
     pub client_link: Link,
     /// The block memory of all nodes together. A block takes 4 KiB of it.
     pub memory: ByteSize,
+    /// With `None`, nodes have no disk tier.
+    pub disk: Option<DiskSettings>,
     /// Every tenant's maximum age.
     pub max_age: Option<Duration>,
     /// The ring's run layout.
@@ -87,6 +124,7 @@ impl Settings {
             node_link: Link::from_gigabits(25.0),
             client_link: Link::from_gigabits(100.0),
             memory: ByteSize::mib(16),
+            disk: None,
             max_age: None,
             run_layout: RunLayout::default(),
             timing: Timing::default(),

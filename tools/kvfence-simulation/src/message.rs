@@ -49,6 +49,11 @@ pub enum NodeMessage {
     MoveTimer {
         process_id: u64,
     },
+    /// The node's drive has finished a job.
+    DriveDone {
+        process_id: u64,
+        job_id: u64,
+    },
     /// The node's core has finished a frame.
     CpuIdle {
         process_id: u64,

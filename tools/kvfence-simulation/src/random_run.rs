@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kvfence_core::membership::{PurgeScope, Timing};
 use kvfence_core::ring::MemberState;
+use kvfence_node::handover::DISK_HANDOVER_TIMEOUT;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -14,7 +15,7 @@ use crate::checker::{Counters, Violation};
 use crate::context::Settings;
 use crate::fault::{Defect, Fault};
 use crate::network::{HostId, Noise, STORE_HOST};
-use crate::node::Node;
+use crate::node::{Node, draw_disk_settings};
 use crate::world::World;
 
 const FAULT_KIND_COUNT: u32 = 23;
@@ -69,6 +70,11 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
 /// Runs one random schedule in which each node process has one of `timings`.
 pub fn run_mixed_timing_seed(seed: u64, timings: &'static [Timing]) -> Summary {
     run_schedule(seed, None, |settings, _, _| settings.mixed_timings = timings)
+}
+
+/// Runs one random schedule in which most blocks are only on a drive.
+pub fn run_disk_seed(seed: u64, defect: Option<Defect>) -> Summary {
+    run_schedule(seed, defect, |settings, _, random| settings.disk = Some(draw_disk_settings(random)))
 }
 
 /// Runs one random schedule with long chains, many concurrent calls and nodes that misdirect responses.
@@ -154,7 +160,9 @@ fn run_schedule(
     world.run_for(Duration::from_secs(16).mul_f64(random.random()));
 
     end_faults(&mut world);
-    let has_recovered = world.run_until(RECOVERY_TIMEOUT, |world| {
+    // A join may wait for the write limit of its disk.
+    let disk_timeout = settings.disk.map_or(Duration::ZERO, |_| DISK_HANDOVER_TIMEOUT);
+    let has_recovered = world.run_until(RECOVERY_TIMEOUT + disk_timeout, |world| {
         world.list_node_hosts().iter().all(|host| !world.is_running(*host)) || world.has_converged()
     });
     world.context.checker.report_if(has_recovered.is_none(), Violation::NoRecovery);

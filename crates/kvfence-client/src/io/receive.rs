@@ -99,7 +99,7 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
             arrival.take_if(|arrival| {
                 arrival.request_id == request_id
                     && (matches!(message.reply, Reply::Rejected(_))
-                        || message.reply == Reply::Missing { index: arrival.position as u32 })
+                        || matches!(message.reply, Reply::Missing { index } | Reply::Unread { index, .. } if index as usize == arrival.position))
             });
             let mut current =
                 arrival.as_mut().filter(|arrival| is_payload && arrival.request_id == request_id);

@@ -52,6 +52,8 @@ pub struct OfferedBlock {
     pub commit_id: CommitId,
     /// What the block takes along.
     pub metadata: BlockMetadata,
+    /// Whether the block is only on the sender's disk. Its `metadata` then has no history of uses.
+    pub is_on_disk: bool,
 }
 
 /// The receiver's decisions on the blocks of an [`Offer`]. The epochs of the request and the offer's id bind it to

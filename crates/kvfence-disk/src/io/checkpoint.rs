@@ -22,9 +22,9 @@ use zeroize::Zeroizing;
 
 use super::cipher::{Cipher, fill_random};
 use super::memory::SecretMemory;
-use super::shared_state::SharedState;
 use crate::block::AgeOrigin;
 use crate::layout::{KEY_BYTES, TAG_BYTES};
+use crate::shared_state::SharedState;
 use crate::state::{Config, DiskState, ListCursor, LogSnapshot, RecordSnapshot};
 
 /// The largest context of a checkpoint.

@@ -43,7 +43,7 @@ pub enum OpenError {
 /// The first bytes of the file. They keep a mistyped path from destroying another program's data.
 const MAGIC: &[u8] = b"kvfence disk file\n";
 /// The offset of the log in the file. It keeps the records aligned to the drive's stripes and erase blocks.
-const HEADER_BYTES: u64 = 1 << 20;
+pub const HEADER_BYTES: u64 = 1 << 20;
 
 /// A preallocated file that is locked against other processes and bypasses the page cache.
 #[derive(Debug)]

@@ -52,7 +52,8 @@ impl SecretMemory {
     }
 }
 
-fn has_swap() -> bool {
+/// Whether the host has a swap area.
+pub fn has_swap() -> bool {
     std::fs::read_to_string("/proc/swaps").is_ok_and(|table| table.lines().count() > 1)
 }
 

@@ -7,9 +7,9 @@ use super::cipher::SealedRecord;
 use super::device::{Device, check_transfer};
 use super::host::{Host, ReadBuffer};
 use super::memory::SecretMemory;
-use super::shared_state::SharedState;
 use crate::block::BlockName;
 use crate::layout::{SECTOR_BYTES, compute_record_bytes};
+use crate::shared_state::SharedState;
 use crate::state::{FinishedRead, ReadFailure, ReadJob, ReadStep};
 
 pub(super) struct Reader<H> {

@@ -11,10 +11,10 @@ use super::device::Device;
 use super::host::Host;
 use super::memory::SecretMemory;
 use super::reader::Reader;
-use super::shared_state::{SharedState, StateGuard};
 use super::writer::Writer;
 use crate::block::{AgeOrigin, TenantLimits};
 use crate::layout::{MAX_RECORD_BYTES, PAGE_BYTES, SECTOR_BYTES};
+use crate::shared_state::{SharedState, StateGuard};
 use crate::state::{Config, ConfigError, DiskState, DriveHealth, ReadFailure};
 
 /// The reader threads of each drive, and so its queue depth.
@@ -52,9 +52,14 @@ impl<H: Host> DiskTier<H> {
     ///
     /// # Panics
     /// Unless `devices` has one element for each of [`Config::drives`].
-    pub fn start(state: DiskState, devices: Vec<Arc<dyn Device>>, host: Arc<H>) -> Result<Self, StartError> {
-        assert_eq!(devices.len(), state.get_config().drives.len(), "each drive needs one device");
-        let tier = Self { shared: Arc::new(SharedState::new(state)), host, devices };
+    pub fn start(
+        state: impl Into<Arc<SharedState>>,
+        devices: Vec<Arc<dyn Device>>,
+        host: Arc<H>,
+    ) -> Result<Self, StartError> {
+        let shared = state.into();
+        assert_eq!(devices.len(), shared.lock().get_config().drives.len(), "each drive needs one device");
+        let tier = Self { shared, host, devices };
         for (drive_index, device) in tier.devices.iter().enumerate() {
             let clone_handles = || (tier.shared.clone(), tier.host.clone(), device.clone());
             for _ in 0..READER_THREAD_COUNT {
@@ -86,10 +91,7 @@ impl<H: Host> DiskTier<H> {
         if !waiters.is_empty() {
             self.host.fail_reads(waiters, ReadFailure::DriveFailed);
         }
-        let mut state = self.lock();
-        while !state.run_maintenance(&get_limits) {
-            state.yield_lock();
-        }
+        self.shared.run_maintenance(get_limits);
     }
 
     /// Stops the writes for good, and writes a [`checkpoint`] to `output`. Reads and purges continue meanwhile.

@@ -7,8 +7,8 @@ use super::cipher::seal_record;
 use super::device::{Device, check_transfer};
 use super::host::{Host, PinnedBlock};
 use super::memory::SecretMemory;
-use super::shared_state::SharedState;
 use crate::block::BlockName;
+use crate::shared_state::SharedState;
 use crate::state::{RecordSource, RecordWrite, WriteJob, WriteOutcome, WriteStep};
 
 pub(super) struct Writer<H> {

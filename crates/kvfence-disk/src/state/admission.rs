@@ -129,8 +129,7 @@ impl Admission {
     ) -> bool {
         self.budget.advance(now);
         if cause == WriteCause::Move {
-            let reserve_bytes = (self.budget.burst_bytes as f64 * RESTRICTION_LEVEL) as u64;
-            return self.budget.available_bytes >= reserve_bytes + record_bytes && self.spend(record_bytes);
+            return self.has_move_budget(record_bytes) && self.spend(record_bytes);
         }
         self.interval.offered_bytes += record_bytes;
         if self.interval.offered_bytes >= self.budget.burst_bytes / REVIEWS_PER_BURST {
@@ -155,6 +154,11 @@ impl Admission {
             self.refused_fingerprints[table_index] = fingerprint;
         }
         is_admitted
+    }
+
+    pub(super) fn has_move_budget(&self, record_bytes: u64) -> bool {
+        self.budget.available_bytes
+            >= (self.budget.burst_bytes as f64 * RESTRICTION_LEVEL) as u64 + record_bytes
     }
 
     /// Takes the bytes of a copy from the budget, if it has them.

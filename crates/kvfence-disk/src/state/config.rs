@@ -4,7 +4,7 @@ use super::secrets::SECRET_BYTES;
 use crate::layout::{DriveLayout, SECTOR_BYTES};
 
 /// The index memory that is charged for each block: its entry, key, table slots and share of admission's tables.
-pub const ENTRY_BYTES: u64 = 232;
+pub const ENTRY_BYTES: u64 = 240;
 /// The index memory that is charged for each namespace that has an entry.
 pub const PARTITION_BYTES: u64 = 2048;
 /// The most drives of one tier.
@@ -60,16 +60,23 @@ impl Config {
     /// four drive writes a day with a burst of ten minutes, or of two segments if that is more.
     pub fn new(drives: Vec<DriveLayout>, memory_bytes: u64, seed: u64) -> Self {
         let capacity_bytes = drives.iter().map(DriveLayout::count_bytes).fold(0, u64::saturating_add);
-        let write_bytes_per_second = capacity_bytes.div_ceil(86_400 / DEFAULT_DRIVE_WRITES_PER_DAY);
-        let segment_bytes = drives.iter().map(|drive| drive.segment_bytes).max().unwrap_or(0);
-        Self {
+        let mut config = Self {
             drives,
             index_bytes: (memory_bytes / 32).clamp(MIN_INDEX_BYTES, MAX_INDEX_BYTES),
-            write_bytes_per_second,
-            write_burst_bytes: (write_bytes_per_second * 600).max(segment_bytes.saturating_mul(2)),
+            write_bytes_per_second: 0,
+            write_burst_bytes: 0,
             read_buffer_bytes: memory_bytes / 64,
             seed,
-        }
+        };
+        config.set_write_limit(capacity_bytes.div_ceil(86_400 / DEFAULT_DRIVE_WRITES_PER_DAY));
+        config
+    }
+
+    /// Replaces the write limit, and the burst with it.
+    pub fn set_write_limit(&mut self, bytes_per_second: u64) {
+        let segment_bytes = self.drives.iter().map(|drive| drive.segment_bytes).max().unwrap_or(0);
+        self.write_bytes_per_second = bytes_per_second;
+        self.write_burst_bytes = bytes_per_second.saturating_mul(600).max(segment_bytes.saturating_mul(2));
     }
 
     /// Checks every field against its limits.
@@ -101,7 +108,8 @@ impl Config {
         (self.index_bytes / ENTRY_BYTES) as usize
     }
 
-    pub(super) fn count_capacity_bytes(&self) -> u64 {
+    /// Returns the size of all drives.
+    pub fn count_capacity_bytes(&self) -> u64 {
         self.drives.iter().map(DriveLayout::count_bytes).sum()
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::first_child::FirstChild;
+use kvfence_core::location::Placement;
 use kvfence_core::time::Timestamp;
 
 use super::admission::{Admission, AdmissionMode};
@@ -90,6 +91,13 @@ impl DiskState {
         }
     }
 
+    /// Sets the placement of the block's entry, written or not.
+    pub fn set_placement(&mut self, name: BlockName, placement: Placement) {
+        if let Some(slot) = self.index.find(name) {
+            self.index.get_mut(slot).info.placement = placement;
+        }
+    }
+
     /// Removes the block's entry, written or not, and overwrites its key. Returns whether it had one.
     pub fn remove(&mut self, name: BlockName) -> bool {
         self.index.find(name).map(|slot| self.remove_entry(slot)).is_some()
@@ -101,21 +109,37 @@ impl DiskState {
         self.index.purge(tenant, model_version)
     }
 
+    /// Returns the number of blocks that [`Self::purge`] would cover and that the host's memory lacks.
+    pub fn count_evicted_blocks(&self, tenant: &str, model_version: Option<&str>) -> u64 {
+        self.index.count_evicted(tenant, model_version)
+    }
+
+    /// Purges every tenant and overwrites every key, in one call.
+    pub fn clear(&mut self) {
+        self.index.erase_all();
+    }
+
     /// Refuses all later offers and starts no further write. Reads continue.
     pub fn stop_writes(&mut self) {
         self.is_writable = false;
     }
 
-    /// Stops writes, purges every tenant and overwrites every key, in one call.
+    /// Combines [`Self::stop_writes`] and [`Self::clear`].
     pub fn close(&mut self) {
         self.stop_writes();
-        self.index.erase_all();
+        self.clear();
     }
 
-    /// Returns how long a further read of `tenant` would wait for the drive, at its recent rate.
-    pub fn estimate_read_wait(&self, drive_index: usize, tenant: &str, now: Timestamp) -> Duration {
+    /// Returns how long a further read of `tenant` with `rank` would wait for the drive, at its recent rate.
+    pub fn estimate_read_wait(
+        &self,
+        drive_index: usize,
+        tenant: &str,
+        rank: u32,
+        now: Timestamp,
+    ) -> Duration {
         let drive = &self.drives[drive_index];
-        drive.read_meter.estimate_wait(drive.reads.count_bytes_ahead(tenant), now)
+        drive.read_meter.estimate_wait(drive.reads.count_bytes_ahead(tenant, rank), now)
     }
 
     /// Returns the parameters.

@@ -5,6 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use hashbrown::HashTable;
+use kvfence_core::eviction::BlockId;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use slab::Slab;
@@ -12,7 +13,7 @@ use slab::Slab;
 use super::config::{Config, ENTRY_BYTES, PARTITION_BYTES};
 use super::secrets::{KeyMemory, SecretSlab};
 use super::statistics::TenantUsage;
-use crate::block::{AgeOrigin, BlockInfo, BlockName};
+use crate::block::{AgeOrigin, BlockInfo, BlockName, IdHasher};
 use crate::layout::compute_record_bytes;
 
 /// The shards are resized separately, which bounds the time of one insertion.
@@ -20,7 +21,7 @@ const SHARD_COUNT: usize = 256;
 const NO_SLOT: u32 = u32::MAX;
 
 // `ENTRY_BYTES` assumes this size.
-const _: () = assert!(size_of::<Entry>() <= 120);
+const _: () = assert!(size_of::<Entry>() <= 128);
 
 /// Names one entry. It never matches a later entry in the same slot, even one of the same commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +47,8 @@ pub(super) struct Entry {
     pub(super) last_use: u32,
     pub(super) drive_index: u8,
     pub(super) stage: Stage,
+    /// Whether the host's memory lacks the block.
+    pub(super) is_evicted: bool,
     serial: u64,
     partition_slot: u32,
     previous: u32,
@@ -77,6 +80,9 @@ pub(super) struct Partition {
     pub(super) namespace: Namespace,
     pub(super) is_purged: bool,
     pub(super) by_age: BTreeSet<(AgeOrigin, u32)>,
+    hasher: IdHasher,
+    /// The entries with [`Entry::is_evicted`].
+    evicted_count: u64,
 }
 
 impl Partition {
@@ -100,6 +106,7 @@ pub(super) struct Index {
     tenants: BTreeMap<Arc<str>, Tenant>,
     seed: u64,
     last_serial: u64,
+    slot_count: usize,
 }
 
 pub(super) fn compute_hash(seed: u64, value: impl Hash) -> u64 {
@@ -127,6 +134,7 @@ impl Index {
             tenants: BTreeMap::new(),
             seed: config.seed,
             last_serial: 0,
+            slot_count: 0,
         }
     }
 
@@ -173,10 +181,46 @@ impl Index {
         let Namespace { tenant, model_version, block_bytes } = name.namespace;
         let partition_slot =
             *self.tenants.get(tenant)?.partition_slots.get(&(model_version.clone(), *block_bytes))?;
-        let hash = compute_hash(self.seed, (partition_slot, name.key));
+        let hash = self.partitions[partition_slot as usize].hasher.compute_id(name.key);
         let is_match =
             |&slot: &u32| self.get(slot).key == *name.key && self.get(slot).partition_slot == partition_slot;
         self.shards[select_shard(hash)].find(hash, is_match).copied()
+    }
+
+    pub(super) fn compute_block_id(&self, slot: u32) -> BlockId {
+        self.get_partition(slot).hasher.compute_id(&self.get(slot).key)
+    }
+
+    /// Like [`Self::find`], for the id of a name.
+    pub(super) fn find_by_block_id(&self, id: BlockId) -> Option<u32> {
+        let is_match = |&slot: &u32| !self.get_partition(slot).is_purged && self.compute_block_id(slot) == id;
+        self.shards[select_shard(id)].find(id, is_match).copied()
+    }
+
+    /// Every slot is below this number.
+    pub(super) fn count_slots(&self) -> usize {
+        self.slot_count
+    }
+
+    /// Whether `slot` has an entry that is not purged.
+    pub(super) fn is_slot_live(&self, slot: u32) -> bool {
+        self.entries.contains(slot as usize) && !self.get_partition(slot).is_purged
+    }
+
+    pub(super) fn set_evicted(&mut self, slot: u32, is_evicted: bool) {
+        let entry = &mut self.entries[slot as usize];
+        let count = &mut self.partitions[entry.partition_slot as usize].evicted_count;
+        *count =
+            *count + u64::from(is_evicted) - u64::from(std::mem::replace(&mut entry.is_evicted, is_evicted));
+    }
+
+    /// Counts the entries with [`Entry::is_evicted`] that [`Self::purge`] would cover.
+    pub(super) fn count_evicted(&self, tenant: &str, model_version: Option<&str>) -> u64 {
+        let partitions = self.tenants.get(tenant).into_iter().flat_map(|tenant| &tenant.partition_slots);
+        partitions
+            .filter(|((version, _), _)| model_version.is_none_or(|expected| expected == &**version))
+            .map(|(_, &slot)| self.partitions[slot as usize].evicted_count)
+            .sum()
     }
 
     /// Adds a queued entry that is in no list. The caller has checked that `name` is absent, and the memory limit.
@@ -185,9 +229,14 @@ impl Index {
         let tenant = self.tenants.entry(tenant.clone()).or_default();
         let partition_slot =
             *tenant.partition_slots.entry((model_version.clone(), *block_bytes)).or_insert_with(|| {
-                let namespace = name.namespace.clone();
-                self.partitions.insert(Partition { namespace, is_purged: false, by_age: BTreeSet::new() })
-                    as u32
+                let (namespace, hasher) = (name.namespace.clone(), IdHasher::new(self.seed, name.namespace));
+                self.partitions.insert(Partition {
+                    namespace,
+                    is_purged: false,
+                    by_age: BTreeSet::new(),
+                    hasher,
+                    evicted_count: 0,
+                }) as u32
             });
         self.last_serial += 1;
         let slot = self.entries.insert(Entry {
@@ -197,18 +246,20 @@ impl Index {
             last_use: 0,
             drive_index: drive_index as u8,
             stage: Stage::Queued,
+            is_evicted: false,
             serial: self.last_serial,
             partition_slot,
             previous: NO_SLOT,
             next: NO_SLOT,
         }) as u32;
+        self.slot_count = self.slot_count.max(slot as usize + 1);
         let partition = &mut self.partitions[partition_slot as usize];
         partition.by_age.insert((info.age_origin, slot));
         tenant.usage.block_count += 1;
         tenant.usage.record_bytes += partition.count_record_bytes();
         let hash_slot = |&slot: &u32| {
             let entry = &self.entries[slot as usize];
-            compute_hash(self.seed, (entry.partition_slot, &entry.key))
+            self.partitions[entry.partition_slot as usize].hasher.compute_id(&entry.key)
         };
         let hash = hash_slot(&slot);
         self.shards[select_shard(hash)].insert_unique(hash, slot, hash_slot);
@@ -218,8 +269,9 @@ impl Index {
     /// Removes an entry that is in no list, and overwrites its key.
     pub(super) fn remove(&mut self, slot: u32) {
         self.secrets.erase(slot);
+        self.set_evicted(slot, false);
+        let hash = self.compute_block_id(slot);
         let entry = self.entries.remove(slot as usize);
-        let hash = compute_hash(self.seed, (entry.partition_slot, &entry.key));
         let table_entry = self.shards[select_shard(hash)].find_entry(hash, |&other| other == slot);
         table_entry.expect("each entry is in the table").remove();
         let partition = &mut self.partitions[entry.partition_slot as usize];

@@ -1,7 +1,8 @@
 //! Listing the records in bounded steps, and rebuilding an index from such a list.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
+use kvfence_core::eviction::BlockId;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use serde::{Deserialize, Serialize};
@@ -13,20 +14,24 @@ use super::secrets::RecordSecret;
 use crate::block::{AgeOrigin, BlockInfo, BlockName};
 use crate::layout::DriveLayout;
 
-/// The progress of a listing. The default is its start.
+/// The progress of an export. The default is its start.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ListCursor {
+pub(crate) struct ListCursor {
     partition_slot: usize,
     last_entry: Option<(AgeOrigin, u32)>,
 }
 
-/// A block that has a record.
+/// A block that has an entry, written or not. It may be expired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ListedBlock {
-    /// The block's key.
-    pub key: BlockKey,
-    /// The block's commit. It may be expired.
+pub struct ListedBlock<'a> {
+    /// The block's name.
+    pub name: BlockName<'a>,
+    /// The [`IdHasher`](crate::block::IdHasher) id of that name.
+    pub id: BlockId,
+    /// The block's commit.
     pub info: BlockInfo,
+    /// Whether the block has left the host's memory since its last offer.
+    pub is_evicted: bool,
     /// The segments that its drive has opened since the record's write or last use. A drain sorts by this.
     pub idle_segment_count: u32,
 }
@@ -48,24 +53,39 @@ pub(crate) struct RecordSnapshot {
 }
 
 impl DiskState {
-    /// Returns at most `limit` further blocks of one namespace, oldest first, or `None` at the end. Purged blocks
-    /// are left out. So may be one that is added, or whose age is raised, during the listing.
-    pub fn list_blocks(
-        &self,
-        cursor: &mut ListCursor,
-        limit: usize,
-    ) -> Option<(Namespace, Vec<ListedBlock>)> {
-        let (namespace, slots) = self.list_slots(cursor, limit)?;
-        let describe_block = |slot| {
-            let entry = self.index.get(slot);
-            let log = &self.drives[usize::from(entry.drive_index)].log;
-            let idle_segment_count = log.sequence - entry.last_use.max(log.get_sequence(entry.offset));
-            ListedBlock { key: entry.key, info: entry.info, idle_segment_count }
-        };
-        Some((namespace.clone(), slots.into_iter().map(describe_block).collect()))
+    /// Returns the unpurged block whose name has `id`.
+    pub fn find_block(&self, id: BlockId) -> Option<ListedBlock<'_>> {
+        self.index.find_by_block_id(id).map(|slot| self.describe_block(slot))
     }
 
-    /// Like [`Self::list_blocks`], with each record's location and secret.
+    /// Returns the end of the range for [`Self::list_blocks`].
+    pub fn count_slots(&self) -> usize {
+        self.index.count_slots()
+    }
+
+    /// Returns the unpurged blocks in `slots`. An entry keeps its slot, so a listing in steps misses only new ones.
+    pub fn list_blocks(&self, slots: Range<usize>) -> impl Iterator<Item = ListedBlock<'_>> {
+        let slots = slots.map(|slot| slot as u32).filter(|&slot| self.index.is_slot_live(slot));
+        slots.map(|slot| self.describe_block(slot))
+    }
+
+    fn describe_block(&self, slot: u32) -> ListedBlock<'_> {
+        let entry = self.index.get(slot);
+        let log = &self.drives[usize::from(entry.drive_index)].log;
+        ListedBlock {
+            name: BlockName { namespace: &self.index.get_partition(slot).namespace, key: &entry.key },
+            id: self.index.compute_block_id(slot),
+            info: entry.info,
+            is_evicted: entry.is_evicted,
+            idle_segment_count: match entry.stage {
+                Stage::Queued => 0,
+                _ => log.sequence - entry.last_use.max(log.get_sequence(entry.offset)),
+            },
+        }
+    }
+
+    /// Returns at most `limit` further records of one namespace, oldest first, or `None` at the end. Purged ones are left
+    /// out. So may be one that is added, or whose age is raised, during the export.
     pub(crate) fn export_records(
         &self,
         cursor: &mut ListCursor,
@@ -118,6 +138,7 @@ impl DiskState {
         let drive_index = usize::from(record.drive_index);
         let slot = self.index.insert(BlockName { namespace, key: &record.key }, record.info, drive_index);
         self.index.secrets.store(slot, &record.secret);
+        self.index.set_evicted(slot, true);
         let log = &mut self.drives[drive_index].log;
         log.add_record(&mut self.index, slot, record.offset);
         let entry = self.index.get_mut(slot);

@@ -29,7 +29,27 @@ struct TenantQueue {
     /// The virtual time, in bytes, at which the tenant's next read starts.
     start: u64,
     reads: BTreeMap<Priority, EntryId>,
-    queued_bytes: u64,
+    /// The bytes of `reads` by rank, without zeros.
+    queued_bytes: BTreeMap<u32, u64>,
+    total_bytes: u64,
+}
+
+impl TenantQueue {
+    fn insert(&mut self, priority: Priority, id: EntryId, byte_count: u64) {
+        self.reads.insert(priority, id);
+        *self.queued_bytes.entry(priority.0).or_default() += byte_count;
+        self.total_bytes += byte_count;
+    }
+
+    fn remove(&mut self, priority: Priority, byte_count: u64) {
+        self.reads.remove(&priority);
+        let queued_bytes = self.queued_bytes.get_mut(&priority.0).expect("the read is queued");
+        *queued_bytes -= byte_count;
+        self.total_bytes -= byte_count;
+        if *queued_bytes == 0 {
+            self.queued_bytes.remove(&priority.0);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -69,13 +89,17 @@ impl ReadQueue {
         if !is_shared || read.priority.is_some_and(|previous| priority < previous) {
             let queue = self.tenants.entry(tenant.clone()).or_insert_with(|| {
                 self.by_start.insert((self.virtual_time, tenant.clone()));
-                TenantQueue { start: self.virtual_time, reads: BTreeMap::new(), queued_bytes: 0 }
+                TenantQueue {
+                    start: self.virtual_time,
+                    reads: BTreeMap::new(),
+                    queued_bytes: BTreeMap::new(),
+                    total_bytes: 0,
+                }
             });
-            match read.priority.replace(priority) {
-                Some(previous) => _ = queue.reads.remove(&previous),
-                None => queue.queued_bytes += byte_count,
+            if let Some(previous) = read.priority.replace(priority) {
+                queue.remove(previous, byte_count);
             }
-            queue.reads.insert(priority, id);
+            queue.insert(priority, id, byte_count);
         }
         is_shared
     }
@@ -101,8 +125,7 @@ impl ReadQueue {
     pub(super) fn start(&mut self, id: EntryId) {
         let read = self.reads.get_mut(&id).expect("the read is queued");
         let queue = self.tenants.get_mut(&read.tenant).expect("a queued read has a tenant");
-        queue.reads.remove(&read.priority.take().expect("the read is queued"));
-        queue.queued_bytes -= read.byte_count;
+        queue.remove(read.priority.take().expect("the read is queued"), read.byte_count);
         self.virtual_time = queue.start;
         queue.start += read.byte_count;
         self.by_start.remove(&(self.virtual_time, read.tenant.clone()));
@@ -121,8 +144,7 @@ impl ReadQueue {
         let read = self.reads.remove(&id).expect("the read exists");
         if let Some(priority) = read.priority {
             let queue = self.tenants.get_mut(&read.tenant).expect("a queued read has a tenant");
-            queue.reads.remove(&priority);
-            queue.queued_bytes -= read.byte_count;
+            queue.remove(priority, read.byte_count);
         }
         read.waiters.iter().for_each(|waiter| _ = self.waiters.remove(waiter));
         if self.reads.is_empty() {
@@ -139,9 +161,12 @@ impl ReadQueue {
         waiters
     }
 
-    /// Returns the queued bytes, of all tenants, that are read before a further read of `tenant`.
-    pub(super) fn count_bytes_ahead(&self, tenant: &str) -> u64 {
-        let own_bytes = self.tenants.get(tenant).map_or(0, |queue| queue.queued_bytes);
-        self.tenants.values().map(|queue| queue.queued_bytes.min(own_bytes)).sum()
+    /// Returns the queued bytes, of all tenants, that are read before a further read of `tenant` with `rank`.
+    pub(super) fn count_bytes_ahead(&self, tenant: &str, rank: u32) -> u64 {
+        let own_bytes = self
+            .tenants
+            .get(tenant)
+            .map_or(0, |queue| queue.queued_bytes.range(..=rank).map(|(_, bytes)| bytes).sum());
+        self.tenants.values().map(|queue| queue.total_bytes.min(own_bytes)).sum()
     }
 }

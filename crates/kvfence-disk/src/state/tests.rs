@@ -10,6 +10,7 @@ use std::time::Duration;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 
@@ -43,7 +44,7 @@ impl Block {
             commit_id: CommitId(number),
             checksum: Checksum(number),
             age_origin: AgeOrigin(number as i64),
-            placement_hash: number,
+            placement: Placement::from_run_key(&key),
             first_child: Default::default(),
             position: 0,
         };

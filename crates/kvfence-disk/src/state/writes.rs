@@ -2,6 +2,7 @@
 
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 
@@ -133,6 +134,7 @@ impl DiskState {
         if let Some(slot) = self.index.find(name) {
             if self.index.get(slot).info.commit_id == info.commit_id {
                 self.index.raise_age(slot, info.age_origin);
+                self.index.set_evicted(slot, false);
                 return Offer::Present;
             }
             self.remove_entry(slot);
@@ -152,9 +154,42 @@ impl DiskState {
 
     /// Reports that a block has left memory. If it is still queued, its entry is removed and its budget returned.
     pub fn cancel_write(&mut self, name: BlockName) {
-        if let Some(slot) = self.index.find(name).filter(|&slot| self.index.get(slot).stage == Stage::Queued)
-        {
-            self.remove_entry(slot);
+        match self.index.find(name) {
+            Some(slot) if self.index.get(slot).stage == Stage::Queued => self.remove_entry(slot),
+            Some(slot) => self.index.set_evicted(slot, true),
+            None => {}
+        }
+    }
+
+    /// Returns what [`Self::offer`] would say about a moved block that is new, apart from its age. It is also
+    /// [`Offer::OverBudget`] while `max_queued_bytes` of such blocks wait for the drive.
+    pub fn predict_move(
+        &mut self,
+        namespace: &Namespace,
+        placement: Placement,
+        limits: TenantLimits,
+        max_queued_bytes: u64,
+        now: Timestamp,
+    ) -> Offer {
+        let record_bytes = compute_record_bytes(namespace.block_bytes) as u64;
+        self.admission.budget.advance(now);
+        match self.select_drive(placement, record_bytes) {
+            Err(refusal) => refusal,
+            _ if !self.is_writable => Offer::Unavailable,
+            // Moves go from the most recent block to the oldest, so one must not displace another for the quota.
+            _ if limits.quota_bytes.is_some_and(|quota_bytes| {
+                self.index.get_usage(&namespace.tenant).record_bytes + record_bytes > quota_bytes
+            }) =>
+            {
+                Offer::OverTenantLimit
+            }
+            Ok(index)
+                if u64::from(self.drives[index].write_queue.length) * record_bytes > max_queued_bytes
+                    || !self.admission.has_move_budget(record_bytes) =>
+            {
+                Offer::OverBudget
+            }
+            Ok(_) => Offer::Queued,
         }
     }
 
@@ -255,7 +290,7 @@ impl DiskState {
         let max_other_bytes = limits.quota_bytes.unwrap_or(u64::MAX).checked_sub(record_bytes);
         let max_other_bytes =
             max_other_bytes.filter(|_| !limits.is_expired(info.age_origin)).ok_or(Offer::OverTenantLimit)?;
-        let drive_index = self.select_drive(info.placement_hash, record_bytes)?;
+        let drive_index = self.select_drive(info.placement, record_bytes)?;
         let queue_limit = self.config.count_max_entries().div_ceil(QUEUE_SHARE_DIVISOR * self.drives.len());
         if !self.is_writable || self.drives[drive_index].write_queue.length as usize >= queue_limit {
             return Err(Offer::Unavailable);
@@ -278,7 +313,7 @@ impl DiskState {
 
     /// Selects a healthy drive in proportion to its size. The blocks of one run share a drive, so a lost drive
     /// breaks few prefixes.
-    fn select_drive(&self, placement_hash: u64, record_bytes: u64) -> Result<usize, Offer> {
+    fn select_drive(&self, placement: Placement, record_bytes: u64) -> Result<usize, Offer> {
         let mut fitting = self
             .drives
             .iter()
@@ -287,7 +322,7 @@ impl DiskState {
         let healthy = fitting.clone().filter(|(_, drive)| drive.is_healthy());
         let mut sizes = healthy.map(|(index, drive)| (index, drive.log.layout.count_bytes()));
         let total_bytes = sizes.clone().map(|(_, size)| size).sum();
-        let Some(mut point) = compute_hash(self.config.seed, placement_hash).checked_rem(total_bytes) else {
+        let Some(mut point) = compute_hash(self.config.seed, placement).checked_rem(total_bytes) else {
             return Err(if fitting.next().is_some() { Offer::Unavailable } else { Offer::TooLarge });
         };
         let selected = sizes.find(|&(_, size)| point.checked_sub(size).map(|rest| point = rest).is_none());

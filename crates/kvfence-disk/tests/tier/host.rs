@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
@@ -39,7 +40,7 @@ impl Block {
             commit_id: CommitId(commit_number),
             checksum: Checksum::compute(&key, &bytes),
             age_origin: AgeOrigin(commit_number as i64),
-            placement_hash: key_number,
+            placement: Placement::from_run_key(&BlockKey([key_number as u8; 32])),
             first_child: Default::default(),
             position: 3,
         };

@@ -87,6 +87,19 @@ impl Allocation {
         self.iter_ranges().map(|(address, length)| unsafe { slice::from_raw_parts(address, length) })
     }
 
+    /// Returns all of the memory in order, with the padding after the last byte. Each slice is aligned to a granule.
+    ///
+    /// # Panics
+    /// If the pages are shared.
+    pub fn iter_padded_slices_mut(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        assert!(!*self.is_shared.get_mut(), "the allocation's pages are shared with the kernel");
+        let region = &self.arena.region;
+        // SAFETY: this allocation owns the extents, which are disjoint, and `&mut self` excludes other references to them.
+        self.extents.iter().map(|extent| unsafe {
+            slice::from_raw_parts_mut(region.get_address(extent.offset), extent.length)
+        })
+    }
+
     /// Permits sending the whole pages by reference, and returns their number. They are the first slices, and the
     /// last one can be shorter than a page.
     pub fn share_pages(&self) -> usize {

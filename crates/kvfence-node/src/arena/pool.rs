@@ -51,8 +51,9 @@ impl Arena {
         }
         let capacity_bytes = page_count * PAGE_BYTES;
         let mut region = Region::map(capacity_bytes).map_err(|error| ArenaError::Map(size, error))?;
-        let has_swap = std::fs::read_to_string("/proc/swaps").is_ok_and(|table| table.lines().count() > 1);
-        if has_swap && let Err(error) = region.lock_pages() {
+        if kvfence_disk::io::has_swap()
+            && let Err(error) = region.lock_pages()
+        {
             tracing::warn!(%error, "cannot lock the block memory, so blocks can reach swap; raise `ulimit -l` or turn swap off");
         }
         Ok(Arc::new(Self { region, capacity_bytes, allocator: Mutex::new(Allocator::new(page_count)) }))

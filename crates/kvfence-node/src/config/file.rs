@@ -108,6 +108,7 @@ fn find_truncation(text: &str, old: &Policies, new: &Policies) -> Option<String>
     let is_raised = old.max_ages.default.zip(new.max_ages.default).is_some_and(|(old, new)| old < new);
     find_removed_limit("maximum age", &old.max_ages, &new.max_ages)
         .or_else(|| find_removed_limit("quota", &old.quotas, &new.quotas))
+        .or_else(|| find_removed_limit("disk quota", &old.disk_quotas, &new.disk_quotas))
         .or_else(|| is_raised.then(|| "it raises the default maximum age".to_owned()))
         .or_else(|| has_open_number.then(|| "it ends in a number without a line end".to_owned()))
 }

@@ -14,7 +14,8 @@ use kvfence_net::{
     read_text_file,
 };
 
-use crate::config::policies::{PolicyOptions, parse_name};
+use crate::config::disk::DiskOptions;
+use crate::config::policies::{PolicyOptions, parse_name, parse_rate};
 
 /// The settings of one node.
 #[derive(Clone, Debug, clap::Args)]
@@ -54,7 +55,7 @@ pub struct NodeConfig {
     pub threads: Option<usize>,
 
     /// Rate at which the node can send, such as 25Gbit/s or 3GB/s [default: measured while the link is full]
-    #[arg(long, env = "KVFENCE_LINK_RATE", value_name = "RATE", value_parser = parse_link_rate)]
+    #[arg(long, env = "KVFENCE_LINK_RATE", value_name = "RATE", value_parser = parse_rate)]
     pub link_rate: Option<f64>,
 
     /// Most client connections; each needs three descriptors, so the descriptor limit can lower it
@@ -66,6 +67,10 @@ pub struct NodeConfig {
     #[arg(long, env = "KVFENCE_DRAIN_TIMEOUT", value_name = "DURATION", default_value = "45s")]
     #[arg(value_parser = crate::parse_duration)]
     pub drain_timeout: Duration,
+
+    /// The disk tier.
+    #[command(flatten)]
+    pub disk: DiskOptions,
 
     /// The tenants' quotas and maximum ages.
     #[command(flatten)]
@@ -176,18 +181,4 @@ fn parse_address(text: &str) -> anyhow::Result<String> {
         parts.is_some_and(|(host, port)| !host.is_empty() && matches!(port.parse::<u16>(), Ok(1..)));
     ensure!(is_valid, "expected HOST:PORT with a port from 1 to 65535");
     Ok(parse_name(text)?)
-}
-
-/// Returns bytes per second. `Gb` and `GB` are often confused, so bits must be written as `bit` or `bps`.
-fn parse_link_rate(text: &str) -> anyhow::Result<f64> {
-    let text = text.trim();
-    let text = text.strip_suffix("/s").unwrap_or(text);
-    let (size, divisor) = match text.strip_suffix("bit").or_else(|| text.strip_suffix("bps")) {
-        Some(bits) => (bits, 8.0),
-        None if text.ends_with('B') => (text, 1.0),
-        None => anyhow::bail!("expected a rate in bit or B, such as 25Gbit/s or 3GB/s"),
-    };
-    let rate = size.trim().parse::<ByteSize>().map_err(anyhow::Error::msg)?.0 as f64 / divisor;
-    ensure!(rate >= 1e5, "the rate is {rate} B/s; expected at least 100 kB/s");
-    Ok(rate)
 }

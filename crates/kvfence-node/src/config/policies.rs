@@ -23,8 +23,17 @@ pub struct PolicyOptions {
 
     /// Most memory that one tenant holds on this node; repeat it or separate values with commas
     #[arg(long, env = "KVFENCE_TENANT_QUOTA", value_name = "TENANT=SIZE", value_delimiter = ',')]
-    #[arg(value_parser = |text: &str| parse_tenant_limit(text, |size| size.parse::<ByteSize>().map_err(anyhow::Error::msg)))]
+    #[arg(value_parser = parse_tenant_quota)]
     pub tenant_quota: Vec<(String, ByteSize)>,
+
+    /// Most disk space that a tenant without --tenant-disk-quota holds on this node [default: no limit]
+    #[arg(long, env = "KVFENCE_DEFAULT_TENANT_DISK_QUOTA", value_name = "SIZE")]
+    pub default_tenant_disk_quota: Option<ByteSize>,
+
+    /// Most disk space that one tenant holds on this node; repeat it or separate values with commas
+    #[arg(long, env = "KVFENCE_TENANT_DISK_QUOTA", value_name = "TENANT=SIZE", value_delimiter = ',')]
+    #[arg(value_parser = parse_tenant_quota)]
+    pub tenant_disk_quota: Vec<(String, ByteSize)>,
 
     /// Time after its put at which a block of a tenant without --tenant-max-age is erased [default: no limit]
     #[arg(long, env = "KVFENCE_DEFAULT_TENANT_MAX_AGE", value_name = "DURATION", value_parser = parse_max_age)]
@@ -39,10 +48,21 @@ pub struct PolicyOptions {
 impl PolicyOptions {
     /// Returns the policies, unless a flag names a tenant twice.
     pub fn collect_policies(&self) -> anyhow::Result<Policies> {
-        let quotas = self.tenant_quota.iter().map(|(tenant, size)| (tenant.clone(), size.0));
+        let collect_quotas = |flag, default: Option<ByteSize>, quotas: &[(String, ByteSize)]| {
+            collect_limits(
+                flag,
+                default.map(|size| size.0),
+                quotas.iter().map(|(tenant, size)| (tenant.clone(), size.0)),
+            )
+        };
         let max_ages = self.tenant_max_age.iter().cloned();
         Ok(Policies {
-            quotas: collect_limits("--tenant-quota", self.default_tenant_quota.map(|size| size.0), quotas)?,
+            quotas: collect_quotas("--tenant-quota", self.default_tenant_quota, &self.tenant_quota)?,
+            disk_quotas: collect_quotas(
+                "--tenant-disk-quota",
+                self.default_tenant_disk_quota,
+                &self.tenant_disk_quota,
+            )?,
             max_ages: collect_limits("--tenant-max-age", self.default_tenant_max_age, max_ages)?,
         })
     }
@@ -74,6 +94,10 @@ fn parse_tenant_limit<T>(
         "tenant {tenant:?} may be a list; separate entries with commas, or percent-encode its '=' behind `{LITERAL_PREFIX}`"
     );
     Ok((parse_tenant(tenant.trim())?, parse_limit(limit.trim())?))
+}
+
+fn parse_tenant_quota(text: &str) -> anyhow::Result<(String, ByteSize)> {
+    parse_tenant_limit(text, |size| size.parse::<ByteSize>().map_err(anyhow::Error::msg))
 }
 
 /// Returns the tenants of a list of maximum ages in the form of `--tenant-max-age`.
@@ -111,4 +135,18 @@ fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
     let max_age = parse_duration(text)?;
     ensure!(max_age >= MIN_MAX_AGE, "the maximum age is {max_age:?}; expected at least {MIN_MAX_AGE:?}");
     Ok(max_age)
+}
+
+/// Returns bytes per second. `Gb` and `GB` are often confused, so bits must be written as `bit` or `bps`.
+pub(crate) fn parse_rate(text: &str) -> anyhow::Result<f64> {
+    let text = text.trim();
+    let text = text.strip_suffix("/s").unwrap_or(text);
+    let (size, divisor) = match text.strip_suffix("bit").or_else(|| text.strip_suffix("bps")) {
+        Some(bits) => (bits, 8.0),
+        None if text.ends_with('B') => (text, 1.0),
+        None => anyhow::bail!("expected a rate in bit or B, such as 25Gbit/s or 3GB/s"),
+    };
+    let rate = size.trim().parse::<ByteSize>().map_err(anyhow::Error::msg)?.0 as f64 / divisor;
+    ensure!(rate >= 1e5, "the rate is {rate} B/s; expected at least 100 kB/s");
+    Ok(rate)
 }

@@ -57,13 +57,20 @@ pub(crate) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
         () = wait_until_no_receiver(node, membership, drain) => DrainEnd::NoReceiver,
     };
     let declined_count = node.state().get_handover().map_or(0, |handover| handover.count_declined_blocks());
-    let block_count = pending_count;
+    let (block_count, disk_block_count) =
+        (pending_count, node.state().get_move_progress().required_disk_count);
     match end {
         DrainEnd::AllMembersLeave => {
             tracing::info!(block_count, "the drain ended because all members stop; the blocks are lost")
         }
         DrainEnd::Complete if declined_count > 0 => {
             tracing::warn!(declined_count, "the drain ended; the blocks that their targets declined are lost")
+        }
+        DrainEnd::TimedOut if pending_count == 0 && disk_block_count > 0 => {
+            tracing::info!(
+                disk_block_count,
+                "the drain has moved all blocks in memory; the older ones on disk had no time"
+            )
         }
         DrainEnd::Complete => tracing::info!("the drain is complete"),
         cause => {

@@ -6,13 +6,14 @@ use std::collections::BTreeMap;
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::membership::Phase;
 use kvfence_core::ring::MemberState;
+use kvfence_disk::state::{DiskState, DriveHealth};
 use kvfence_net::clock::read_clock;
 
 use crate::io::node::Node;
 use crate::state::schedule::Load;
 use crate::status::{
-    Counters, LinkStatus, MAX_LISTED_TENANTS, MembershipStatus, MemoryStatus, MoveStatus, NodeStatus,
-    TenantStatus,
+    Counters, DiskStatus, DriveStatus, LinkStatus, MAX_LISTED_TENANTS, MembershipStatus, MemoryStatus,
+    MoveStatus, NodeStatus, TenantStatus,
 };
 
 impl NodeStatus {
@@ -53,6 +54,7 @@ impl NodeStatus {
                 resident_bytes: kvfence_net::machine_memory::read_resident_bytes().unwrap_or(0),
                 block_count: usage.block_count as u64,
             },
+            disk: node.state().store_context().disk().map(|disk| collect_disk(&disk.lock())),
             link: LinkStatus {
                 bytes_per_second: load.link_bytes_per_second.unwrap_or(0.0),
                 backlog_seconds: load.backlog.as_secs_f64(),
@@ -76,22 +78,56 @@ fn has_huge_pages() -> bool {
         && !read("/proc/self/status").contains("THP_enabled:\t0")
 }
 
+fn collect_disk(disk: &DiskState) -> DiskStatus {
+    let (config, counters, tenants) = (disk.get_config(), disk.get_counters(), disk.list_tenants());
+    let describe_drive = |health| DriveStatus {
+        health: format!("{health:?}").to_lowercase(),
+        is_healthy: health == DriveHealth::Healthy,
+    };
+    DiskStatus {
+        capacity_bytes: config.count_capacity_bytes(),
+        used_bytes: tenants.iter().map(|(_, usage)| usage.record_bytes).sum(),
+        block_count: tenants.iter().map(|(_, usage)| usage.block_count).sum(),
+        index_capacity_bytes: config.index_bytes,
+        index_bytes: disk.count_index_bytes(),
+        write_limit_bytes_per_second: config.write_bytes_per_second,
+        written_bytes: counters.written_bytes,
+        copied_bytes: counters.copied_bytes,
+        read_bytes: counters.read_bytes,
+        shared_read_count: counters.shared_reads,
+        refused_blocks: counters.refused_blocks,
+        capacity_evictions: counters.evicted_blocks,
+        quota_evictions: counters.quota_evictions,
+        expired_blocks: counters.expired_blocks,
+        read_error_count: counters.read_errors,
+        write_error_count: counters.write_errors,
+        drives: (0..config.drives.len()).map(|index| describe_drive(disk.get_drive_health(index))).collect(),
+    }
+}
+
 fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus> {
     let Some(store) = node.state().get_store() else { return Vec::new() };
     let queued_bytes = BTreeMap::from_iter(load.tenant_queued_bytes);
-    let tenants = store.list_tenants().into_iter();
+    let (mut usages, disk) = (BTreeMap::from_iter(store.list_tenants()), node.state().store_context().disk());
+    let disk_usages = BTreeMap::from_iter(disk.map(|disk| disk.lock().list_tenants()).unwrap_or_default());
+    disk_usages.keys().for_each(|name| _ = usages.entry(name.clone()).or_default());
     let tenants =
-        tenants.filter(|(name, _)| claims.permits(name, Rights::Read)).map(|(name, usage)| TenantStatus {
-            name: name.to_string(),
-            block_count: usage.block_count as u64,
-            used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
-            quota_bytes: node.state().store_context().get_quota(&name),
-            max_age_seconds: node.state().store_context().get_max_age(&name).map(|age| age.as_secs_f64()),
-            sent_bytes: store.get_sent_bytes(&name),
-            queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
+        usages.into_iter().filter(|(name, _)| claims.permits(name, Rights::Read)).map(|(name, usage)| {
+            TenantStatus {
+                name: name.to_string(),
+                block_count: usage.block_count as u64,
+                used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
+                quota_bytes: node.state().store_context().get_quota(&name),
+                disk_bytes: disk.map(|_| disk_usages.get(&name).map_or(0, |usage| usage.record_bytes)),
+                disk_quota_bytes: node.state().store_context().get_disk_quota(&name),
+                disk_restriction: disk.map(|disk| disk.lock().get_admission_mode(&name) as u64),
+                max_age_seconds: node.state().store_context().get_max_age(&name).map(|age| age.as_secs_f64()),
+                sent_bytes: store.get_sent_bytes(&name),
+                queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
+            }
         });
     let mut tenants: Vec<_> = tenants.collect();
-    tenants.sort_by_key(|tenant| Reverse(tenant.used_bytes));
+    tenants.sort_by_key(|tenant| Reverse((tenant.used_bytes, tenant.disk_bytes)));
     tenants.truncate(MAX_LISTED_TENANTS);
     tenants
 }

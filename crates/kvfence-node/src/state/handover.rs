@@ -32,6 +32,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 pub(crate) use receiver::MAX_RUNNING_PULLS;
 use receiver::Receiver;
+pub use sender::DISK_HANDOVER_TIMEOUT;
 use sender::{MAX_ENTRIES_PER_LOCK, Sender};
 use timers::TimerTable;
 
@@ -64,8 +65,10 @@ pub struct Progress {
     pub is_scan_pending: bool,
     /// The copies that wait for a receipt.
     pub outgoing_count: u64,
-    /// The copies for which a join or this node's drain waits.
+    /// The copies in memory for which a join or this node's drain waits.
     pub required_count: u64,
+    /// Like `required_count`, for the copies that are only on a drive.
+    pub required_disk_count: u64,
     /// The blocks that other nodes have announced or offered.
     pub incoming_count: u64,
     /// Whether the node takes no blocks, and has handed over all that it has.
@@ -118,9 +121,10 @@ impl Handover {
 
     fn scan_if_due(&self, now: Timestamp) {
         let (view, block_count) = (self.store.get_ring_view(), self.store.get_usage().block_count);
+        let disk_entry_count = self.store.count_disk_entries();
         let router = {
             let State { sender, timers, .. } = &mut *self.state.lock();
-            sender.poll_scan(&view, block_count, timers, now)
+            sender.poll_scan(&view, (block_count, disk_entry_count), timers, now)
         };
         let Some(router) = router else { return };
         // The scan sees these copies too.
@@ -142,7 +146,7 @@ impl Handover {
             sender.handle_copies(plan, self.store.has_any_max_age(), timers, now);
         }
         if unscanned.older_reservations.into_iter().all(|placement| router.view().is_target(placement)) {
-            self.state.lock().sender.try_complete();
+            self.state.lock().sender.try_complete(now);
         }
     }
 
@@ -171,7 +175,8 @@ impl Handover {
             has_staying_member: view.has_staying_member(),
             is_scan_pending: state.sender.is_outdated(&view),
             outgoing_count: state.sender.count_pending_blocks(),
-            required_count: state.sender.count_required_blocks(),
+            required_count: state.sender.get_required_counts().in_memory,
+            required_disk_count: state.sender.get_required_counts().on_disk,
             incoming_count: state.receiver.count_pending_blocks(),
             is_drained: is_standby == [true; 2] && is_current,
         }

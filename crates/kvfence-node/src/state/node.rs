@@ -14,6 +14,7 @@ use kvfence_core::time::Timestamp;
 use parking_lot::RwLock;
 
 use crate::metrics::Metrics;
+use crate::state::disk_waiters::WaiterTable;
 use crate::state::handover::{Drain, DrainEnd, Handover, MoveCounters, Progress};
 use crate::state::load_shedder::LoadShedder;
 use crate::state::shared_scheduler::SharedScheduler;
@@ -48,6 +49,7 @@ pub struct NodeState {
     metrics: Metrics,
     scheduler: Arc<SharedScheduler>,
     move_counters: MoveCounters,
+    disk_waiters: WaiterTable,
     /// Woken when [`Handover::poll`] has work before its interval has passed.
     handover_waker: OnceLock<Waker>,
     load_shedders: Vec<LoadShedder>,
@@ -69,6 +71,7 @@ impl NodeState {
             metrics: Metrics::default(),
             scheduler: SharedScheduler::new(thread_count, link_bytes_per_second),
             move_counters: MoveCounters::default(),
+            disk_waiters: WaiterTable::default(),
             handover_waker: OnceLock::new(),
             load_shedders: (0..thread_count).map(|_| LoadShedder::default()).collect(),
             registration: RwLock::default(),
@@ -77,7 +80,8 @@ impl NodeState {
         })
     }
 
-    pub(crate) fn store_context(&self) -> &StoreContext {
+    /// What the stores of all epochs share.
+    pub fn store_context(&self) -> &StoreContext {
         &self.store_context
     }
 
@@ -91,6 +95,10 @@ impl NodeState {
 
     pub(crate) fn move_counters(&self) -> &MoveCounters {
         &self.move_counters
+    }
+
+    pub(crate) fn disk_waiters(&self) -> &WaiterTable {
+        &self.disk_waiters
     }
 
     /// One for each I/O thread.
@@ -208,12 +216,15 @@ impl NodeState {
         self.request_handover_poll();
     }
 
-    /// Ends the lease, and returns the store, which no request can reach any more. The caller closes it.
+    /// Ends the lease, and returns the store, which no request can reach any more. The caller closes it. Its blocks on
+    /// the drives are dropped at once, because the next store uses the same tier.
     #[must_use]
     pub fn end_epoch(&self) -> Option<Arc<BlockStore>> {
         let mut registration = self.registration.write();
         (registration.lease, registration.handover) = (None, None);
-        registration.store.take()
+        let store = registration.store.take();
+        drop(registration);
+        store.inspect(|store| store.drop_disk_blocks())
     }
 
     /// Applies the purge that has `position` in the history, and returns the number of its copies.

@@ -1,14 +1,17 @@
 //! The node's side of one connection. It has no socket, clock or thread, so the simulation runs it too.
 //!
 //! A driver passes each request to [`NodeSession::handle_request`] and carries out the [`Action`]. After that, and
-//! whenever the session's waker is woken, it sends payload: [`NodeSession::begin_write`], the write itself and
+//! whenever the session's waker is woken, it calls [`NodeSession::poll_disk`] and
+//! sends payload: [`NodeSession::begin_write`], the write itself and
 //! [`NodeSession::finish_write`], until there is no further write.
 //!
 //! The `now` of a call must be read after the request that it serves has arrived.
 
 mod action;
 mod authorization;
+mod disk_waits;
 mod moves;
+mod open_get;
 mod puts;
 mod reads;
 #[cfg(test)]
@@ -22,6 +25,7 @@ use std::time::Duration;
 
 pub use action::{Action, NodeCall, OutgoingFrame, Payload, ProtocolViolation};
 use authorization::{authorize_batch, authorize_namespace, authorize_purge, check_ping};
+use disk_waits::DiskWaits;
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::message::{Batch, Purpose, Rejection, Reply, Request, ReservationId, Response};
 use kvfence_core::time::Timestamp;
@@ -67,16 +71,17 @@ pub struct NodeSession {
 }
 
 impl NodeSession {
-    /// `waker` is woken when the session may have a new write or a ring notice.
+    /// `waker` is woken when the session may have a new write, a ring notice or an ended read.
     pub fn new(node: Arc<NodeState>, config: SessionConfig, waker: Waker) -> Self {
         let SessionConfig { claims, route, max_write_bytes, stored_block_bytes, ring_change_count } = config;
-        let scheduled = node.scheduler().open_connection(route, waker);
+        let scheduled = node.scheduler().open_connection(route, waker.clone());
+        let disk_waits = DiskWaits::new(node.clone(), waker);
         Self {
             claims,
             thread_index: route.thread_index,
             stored_block_bytes,
             puts: OpenPuts::default(),
-            transfers: TransferQueue::new(scheduled, route.segment_bytes, max_write_bytes),
+            transfers: TransferQueue::new(scheduled, disk_waits, route.segment_bytes, max_write_bytes),
             ring_change_count,
             node,
         }
@@ -230,6 +235,18 @@ impl NodeSession {
         let is_due = std::mem::replace(&mut self.ring_change_count, change_count) != change_count
             && create_random() as usize % self.node.get_ring().members.len().max(1) < RING_NOTICE_COUNT;
         is_due.then(|| self.node.create_response(Reply::RingChanged))
+    }
+
+    /// Returns when to call [`Self::poll_disk`] at the latest; `None` if no get waits for a drive.
+    pub fn get_disk_poll_time(&self) -> Option<Timestamp> {
+        self.transfers.get_disk_poll_time()
+    }
+
+    /// Handles the ends of reads from the drives. `emit` gets responses without payload, each with its request id.
+    pub fn poll_disk(&mut self, now: Timestamp, mut emit: impl FnMut(u64, Response)) {
+        self.transfers.poll_disk(&self.node, now, |request_id, reply| {
+            emit(request_id, self.node.create_response(reply))
+        });
     }
 
     /// Passes the frames of the next write to `emit`. Returns `false` if the session has no send grant.

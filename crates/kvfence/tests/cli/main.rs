@@ -5,6 +5,7 @@ mod check_engine;
 mod connection_limit;
 mod demo;
 mod descriptor_limit;
+mod disk;
 mod errors;
 mod host_cache;
 mod inspection;

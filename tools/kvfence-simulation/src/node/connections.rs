@@ -163,6 +163,9 @@ impl Connection {
         if self.session.get_report_time().is_some_and(|time| time <= now) {
             self.session.report_delivery(self.read_delivery(context), now);
         }
+        self.session.poll_disk(now, |request_id, response| {
+            context.network.write_frame(self.socket, Frame::Response(request_id, response, None))
+        });
         if let Some(response) = self.session.take_ring_notice(|| context.network.random.random()) {
             context.count_event("ring notices");
             context.network.write_frame(self.socket, Frame::Response(0, response, None));
@@ -238,8 +241,14 @@ impl Connection {
     }
 
     fn schedule_timer(&mut self, context: &mut Context) {
-        let (network, times) =
-            (&mut context.network, [self.session.get_report_time(), self.session.get_expiry_time()]);
+        let (network, times) = (
+            &mut context.network,
+            [
+                self.session.get_report_time(),
+                self.session.get_expiry_time(),
+                self.session.get_disk_poll_time(),
+            ],
+        );
         let Some(time) = times.into_iter().flatten().min() else { return };
         let host = network.get_host(self.socket);
         let delay = (network.convert_to_delay(host, time) + Duration::from_micros(1)).max(MIN_TIMER);

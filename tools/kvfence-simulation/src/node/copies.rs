@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kvfence_core::identity::Namespace;
 use kvfence_core::location::{Placement, list_candidates};
+use kvfence_core::message::Purpose;
 use kvfence_core::rendezvous::Ranking;
 use kvfence_core::ring::{Epoch, Ring};
 
@@ -58,12 +59,20 @@ impl Node {
             return false;
         };
         let namespace = Namespace { block_bytes: PAYLOAD_BYTES, ..miss.namespace.clone() };
+        let find_on_drive = || {
+            self.drive
+                .as_ref()?
+                .find_payload(store.probe(&namespace, &miss.key, Purpose::Recheck, clock)?.id)
+                .copied()
+        };
         // A clock that stops later revives expired blocks when it is read during the freeze.
         !context.checker.has_frozen_clock(store.epoch())
             && !ring.version.has_newer_members(&self.state.get_ring().version)
             && !self.state.get_move_progress().is_scan_pending
-            && store.get(&namespace, &miss.key, clock).is_some_and(|(block, _)| {
-                context.checker.is_committed_before(&read_payload(&block), miss.started_at)
-            })
+            && store
+                .get(&namespace, &miss.key, clock)
+                .map(|(block, _)| read_payload(&block))
+                .or_else(find_on_drive)
+                .is_some_and(|payload| context.checker.is_committed_before(&payload, miss.started_at))
     }
 }

@@ -3,6 +3,7 @@
 mod connections;
 mod copies;
 mod cpu;
+mod drive;
 mod moves;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,8 @@ use std::time::Duration;
 use connections::{Connection, WakeQueue};
 use copies::CopyCheck;
 use cpu::FrameQueue;
+use drive::Drive;
+pub use drive::draw_disk_settings;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::{Lease, subtract_drift_margin};
@@ -24,6 +27,7 @@ use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
 use kvfence_core::ring::MemberState;
 use kvfence_core::time::Timestamp;
 use kvfence_node::NodeState;
+use kvfence_node::arena::GRANULE_BYTES;
 use kvfence_node::handover::Drain;
 use kvfence_node::store::{BlockStore, Policies, StoreContext};
 use moves::RunningExchange;
@@ -52,6 +56,7 @@ pub struct Node {
     frame_queue: FrameQueue,
     exchanges: BTreeMap<SocketId, RunningExchange>,
     drain: Option<Drain>,
+    drive: Option<Drive>,
     last_purge: PurgePosition,
     /// The blocks of the previous epoch, with [`Defect::KeepBlocksAcrossEpochs`].
     previous_store: Option<Arc<BlockStore>>,
@@ -81,8 +86,16 @@ impl Node {
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Wake));
         let mut policies = Policies::default();
         policies.max_ages.default = context.settings.max_age;
-        let store_context = StoreContext::new(context.arena.clone(), policies, host as u64);
+        policies.quotas.default = context.settings.disk.map(|disk| disk.memory_blocks * GRANULE_BYTES as u64);
+        let mut store_context = StoreContext::new(context.arena.clone(), policies, host as u64);
         let process_id = context.network.allocate_id();
+        let drive = context
+            .settings
+            .disk
+            .map(|disk| Drive::new(host, process_id, disk, context.network.read_clock(host)));
+        if let Some(drive) = &drive {
+            store_context = store_context.with_disk(drive.tier.clone());
+        }
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::MoveTimer { process_id }));
         let mut machine = Machine::new(config, context.network.random.random());
         if !context.settings.is_new_cluster {
@@ -99,6 +112,7 @@ impl Node {
             frame_queue: FrameQueue::default(),
             exchanges: BTreeMap::new(),
             drain: None,
+            drive,
             last_purge: PurgePosition::default(),
             previous_store: None,
             transaction: None,
@@ -113,7 +127,9 @@ impl Node {
 
     pub fn handle_message(&mut self, message: NodeMessage, context: &mut Context) {
         // The data path runs on other threads, so it can run between two outputs of the machine.
-        let Some(message) = self.serve_clients(message, context) else { return };
+        let Some(message) = self.serve_clients(message, context) else {
+            return self.start_drive_jobs(context);
+        };
         if !self.apply_outputs(context) {
             return context.network.schedule(self.host, Duration::ZERO, Message::Node(message));
         }
@@ -146,6 +162,12 @@ impl Node {
             NodeMessage::MoveTimer { process_id } => {
                 if process_id == self.process_id {
                     self.handle_move_timer(context);
+                }
+                return None;
+            }
+            NodeMessage::DriveDone { process_id, job_id } => {
+                if let Some(drive) = self.drive.as_mut().filter(|_| process_id == self.process_id) {
+                    drive.finish_job(job_id, &self.state, context);
                 }
                 return None;
             }
@@ -185,6 +207,15 @@ impl Node {
             self.advance_connections(Some(socket), context);
         }
         None
+    }
+
+    /// Also advances the sessions whose reads have ended, which can ask for further ones.
+    fn start_drive_jobs(&mut self, context: &mut Context) {
+        while let Some(drive) = self.drive.as_mut().filter(|_| !context.network.is_paused(self.host)) {
+            drive.start_jobs(&self.state, context);
+            let Some(socket) = self.wake_queue.pop_socket() else { return };
+            self.advance_connections(Some(socket), context);
+        }
     }
 
     /// Returns whether `frame` is a request that the node rejected.

@@ -30,6 +30,7 @@ impl Node {
             running.exchange.finish(now);
         }
         self.poll_moves(context);
+        self.state.run_disk_maintenance(now);
         if self.drain.take_if(|drain| self.state.poll_drain_end(drain, now).is_some()).is_some() {
             context.network.schedule(self.host, Duration::ZERO, Message::Node(NodeMessage::Leave));
         }

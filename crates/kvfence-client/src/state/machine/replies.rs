@@ -46,6 +46,8 @@ impl State {
                 if state.apply_reply(id, responder, request_id, response.reply).is_err() {
                     state.context.pool.close_connection(id, Reason::BadFrame);
                 }
+            } else if response.reply == Reply::Waiting {
+                state.context.pool.record_progress(id);
             }
             state.observe_version(node, response.ring_version);
         });
@@ -148,6 +150,11 @@ impl State {
                     restore.handle_admission(index, Admission::Absent, responder)
                 });
             }
+            Reply::Unread { index, cause } => {
+                let block = self.context.pool.get_table(id).take_block(request_id, index as usize);
+                let (call, index) = block.ok_or(UnexpectedReply)?;
+                self.update_restore(call, |restore, _| restore.handle_unread(index, cause));
+            }
             reply => {
                 let pending = self.context.pool.take_request(id, request_id).ok_or(UnexpectedReply)?;
                 self.apply_final_reply(origin, pending, reply);
@@ -191,11 +198,22 @@ impl State {
             self.create_evidence(responder.node, sent_at, grant);
         }
         match (pending, reply) {
-            (Pending::Probe { call, indexes }, Reply::Probed { grant, wait, commits, .. }) => {
-                let (evidence, answers) =
-                    (self.create_evidence(responder.node, sent_at, grant), indexes.into_iter().zip(commits));
+            (Pending::Probe { call, indexes }, Reply::Probed { grant, wait, commits, disk, .. }) => {
+                let evidence = self.create_evidence(responder.node, sent_at, grant);
+                let answers =
+                    indexes.into_iter().zip(commits).enumerate().map(|(position, (index, commit))| {
+                        (
+                            index,
+                            commit,
+                            if disk.is_on_disk.get(position) == Some(&true) {
+                                wait.max(disk.wait)
+                            } else {
+                                wait
+                            },
+                        )
+                    });
                 self.update_restore(call, |restore, context| {
-                    restore.handle_probe(responder, answers, wait, evidence, context)
+                    restore.handle_probe(responder, answers, evidence, context)
                 });
             }
             (Pending::Renewal { call, index, answer }, Reply::Probed { grant, commits, .. }) => {

@@ -135,7 +135,7 @@ impl Pending {
             (Self::Get(get), Reply::Admitted { admissions, .. }) => {
                 get.admission.is_none() && admissions.len() == get.indexes.len()
             }
-            (Self::Get(get), Reply::Missing { .. }) => get.admission.is_some(),
+            (Self::Get(get), Reply::Missing { .. } | Reply::Unread { .. }) => get.admission.is_some(),
             (Self::Reserve(reserve), Reply::Reserved { accepted_count, outcomes, .. }) => {
                 let accepted_count = *accepted_count as usize;
                 (1..=reserve.context_count + reserve.indexes.len()).contains(&accepted_count)

@@ -75,7 +75,9 @@ impl<T: Clone> Targets<T> {
                     admissions.iter().enumerate().filter(|(_, admission)| **admission != Admission::Queued);
                 declined.for_each(|(position, _)| _ = self.remove_block(request_id, position));
             }
-            &Reply::Missing { index } => _ = self.remove_block(request_id, index as usize),
+            &Reply::Missing { index } | &Reply::Unread { index, .. } => {
+                _ = self.remove_block(request_id, index as usize)
+            }
             Reply::Rejected(_) => self.remove(request_id),
             _ => {}
         }

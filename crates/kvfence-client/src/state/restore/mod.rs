@@ -15,7 +15,7 @@ use std::time::Duration;
 use fetcher::{Fetcher, Groups, is_idle};
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
-use kvfence_core::message::{Admission, Commit, Request};
+use kvfence_core::message::{Admission, Commit, Request, UnreadCause};
 use kvfence_core::time::Timestamp;
 use locator::{Locator, Query};
 use steps::{ReadBlocks, ReadStep};
@@ -177,17 +177,16 @@ impl Restore {
         self.handle_cache_check(&Vec::from_iter(indexes.iter().map(|&index| (index, true))), context);
     }
 
-    /// Records what a probe found.
+    /// Records what a probe found. Each answer has the time after which a get of its block would start.
     pub(super) fn handle_probe(
         &mut self,
         responder: Responder,
-        answers: impl Iterator<Item = (usize, Option<Commit>)>,
-        wait: Duration,
+        answers: impl Iterator<Item = (usize, Option<Commit>, Duration)>,
         evidence: LeaseEvidence,
         context: &mut Context,
     ) {
         let mut searched_blocks = Vec::new();
-        for (index, commit) in answers {
+        for (index, commit, wait) in answers {
             self.locator.record_probe_end(index, responder.node, &mut self.blocks);
             if self.blocks.get_step(index) != ReadStep::Unlocated {
                 continue;
@@ -231,6 +230,15 @@ impl Restore {
                 self.locator.record_absence(index, responder, &mut self.blocks);
             }
         }
+    }
+
+    /// Ends block `index`, which the node has on a drive and does not send.
+    pub(super) fn handle_unread(&mut self, index: usize, cause: UnreadCause) {
+        let reason = match cause {
+            UnreadCause::DiskFailed => Reason::DiskFailed,
+            UnreadCause::Overloaded => Reason::Overloaded,
+        };
+        self.blocks.settle(index, reason);
     }
 
     pub(super) fn handle_failure(&mut self, awaited: &AwaitedBlocks, failure: Failure) {

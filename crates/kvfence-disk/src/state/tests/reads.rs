@@ -101,12 +101,13 @@ fn the_wait_follows_the_drives_rate_and_the_tenants_share() {
         fixture.advance_time(Duration::from_millis(2));
         assert!(fixture.finish_read(job).result.is_ok());
     }
-    let estimate_milliseconds =
-        |tenant| (fixture.state.estimate_read_wait(0, tenant, fixture.now).as_secs_f64() * 1e3).round();
+    let estimate_milliseconds = |tenant| {
+        (fixture.state.estimate_read_wait(0, tenant, u32::MAX, fixture.now).as_secs_f64() * 1e3).round()
+    };
     assert_eq!(["a", "b", "c"].map(estimate_milliseconds), [110.0, 20.0, 0.0]);
     let _held_job = fixture.start_read().unwrap();
     fixture.advance_time(Duration::from_secs(1));
-    assert_eq!(fixture.state.estimate_read_wait(0, "c", fixture.now), Duration::from_secs(1));
+    assert_eq!(fixture.state.estimate_read_wait(0, "c", 0, fixture.now), Duration::from_secs(1));
 }
 
 #[test]

@@ -202,7 +202,7 @@ fn drives_get_runs_in_proportion_to_their_size() {
     for run in 0..1000 {
         let drive_indexes = [2 * run, 2 * run + 1].map(|number| {
             let mut block = Block::new("a", number);
-            block.info.placement_hash = run;
+            block.info.placement = Block::new("a", run).info.placement;
             fixture.offer(&block);
             fixture.run_writes();
             fixture.state.probe(block.name(), NO_LIMITS).unwrap().drive_index
@@ -221,12 +221,11 @@ fn a_listing_has_each_readable_block_with_its_idle_time() {
     fixture.state.purge("purged", None);
     fixture.state.record_use(Block::new("a", 1).name(), true);
     fixture.offer(&Block::new("a", 6));
-    let mut cursor = ListCursor::default();
-    let blocks =
-        std::iter::from_fn(|| fixture.state.list_blocks(&mut cursor, 2)).flat_map(|(_, blocks)| blocks);
+    let blocks = fixture.state.list_blocks(0..fixture.state.count_slots());
+    let blocks = blocks.inspect(|block| assert_eq!(fixture.state.find_block(block.id), Some(*block)));
     let idle_counts: Vec<_> =
         blocks.map(|block| (block.info.commit_id.0, block.idle_segment_count)).collect();
-    assert_eq!(idle_counts, [(0, 2), (1, 0), (2, 1), (3, 1), (4, 0)]);
+    assert_eq!(idle_counts, [(0, 2), (1, 0), (2, 1), (3, 1), (4, 0), (6, 0)]);
 }
 
 #[test]

@@ -30,6 +30,12 @@ fn list_samples(status: &NodeStatus) -> Vec<Sample> {
     status.moves.push_samples(&[], &mut samples);
     status.link.push_samples(&[], &mut samples);
     status.counters.push_samples(&[], &mut samples);
+    if let Some(disk) = &status.disk {
+        disk.push_samples(&[], &mut samples);
+        for (index, drive) in disk.drives.iter().enumerate() {
+            drive.push_samples(&[("drive", &index.to_string())], &mut samples);
+        }
+    }
     for tenant in &status.tenants {
         tenant.push_samples(&[("tenant", &tenant.name)], &mut samples);
     }

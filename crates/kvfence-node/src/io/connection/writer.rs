@@ -172,6 +172,7 @@ impl<'a> Writer<'a> {
         if session.get_report_time().is_some_and(|time| time <= now) {
             session.report_delivery(self.read_delivery(), now);
         }
+        session.poll_disk(now, |request_id, response| pending.push(request_id, &response, None));
         if let Some(response) = session.take_ring_notice(rand::random) {
             pending.push(0, &response, None);
         }
@@ -193,7 +194,8 @@ impl<'a> Writer<'a> {
         context: &mut Context<'_>,
         now: Timestamp,
     ) {
-        let times = [session.get_report_time(), session.get_expiry_time(), deadline];
+        let times =
+            [session.get_report_time(), session.get_expiry_time(), session.get_disk_poll_time(), deadline];
         let Some(time) = times.into_iter().flatten().min() else { return };
         if self.timer.is_elapsed() || self.wake_at.is_none_or(|wake_at| time < wake_at) {
             self.wake_at = Some(time);

@@ -8,7 +8,7 @@ use kvfence_core::lease::{Lease, LeaseGrant};
 use kvfence_core::membership::subtract_drift_margin;
 use kvfence_core::message::moves::{Decision, MoveRequest, Offer, OfferedBlock, Receipt};
 use kvfence_core::message::{
-    Admission, Batch, Commit, CommitOutcome, Purpose, Refusal, Rejection, Reply, Request,
+    Admission, Batch, Commit, CommitOutcome, Purpose, Refusal, Rejection, Reply, Request, UnreadCause,
 };
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
@@ -52,7 +52,8 @@ pub(super) struct Fetch {
     is_awaiting_admission: bool,
     /// Whether the sender had no time for a block, so that the offer must be repeated.
     is_incomplete: bool,
-    /// Whether a put in progress here holds a block's key or its room. That put will end, so the offer is repeated.
+    /// Whether a put in progress here holds a block's key or its room, or the disk's write budget is used up. That will
+    /// end, so the offer is repeated.
     has_open_put: bool,
 }
 
@@ -112,7 +113,12 @@ impl Fetch {
                 true => None,
                 false => {
                     let name = (&block.namespace, &block.key);
-                    Some(handover.store.reserve_moved(name, block.metadata, self.listed_at, now))
+                    Some(handover.store.reserve_moved(
+                        name,
+                        (block.metadata, block.is_on_disk),
+                        self.listed_at,
+                        now,
+                    ))
                 }
             };
             let tenant = &block.namespace.tenant;
@@ -158,12 +164,26 @@ impl Fetch {
         handover.store.is_purged_after(self.offer.last_purge, namespace).ok_or(Outcome::Postponed)
     }
 
-    /// Handles a reply to the outstanding get or probe. The sender answers its blocks in order.
+    /// Handles a reply to the outstanding get or probe. A block on the sender's disk can follow later ones.
     pub(super) fn handle_reply(&mut self, reply: Reply) -> Result<(), Outcome> {
         if self.is_probe_outstanding {
             return self.handle_probe_reply(reply);
         }
         let was_awaiting_admission = std::mem::take(&mut self.is_awaiting_admission);
+        if let Reply::Block { index, .. } | Reply::Missing { index } | Reply::Unread { index, .. } = reply {
+            let position = self.requested.iter().position(|block| block.get_index == index);
+            let block =
+                position.and_then(|position| self.requested.remove(position)).ok_or(Outcome::Failed)?;
+            // A reply without payload can come between the pieces of a block.
+            match reply {
+                Reply::Block { .. } => self.requested.push_front(block),
+                Reply::Unread { cause: UnreadCause::Overloaded, .. } => self.is_incomplete = true,
+                _ => {}
+            }
+            if !matches!(reply, Reply::Block { .. }) {
+                return Ok(());
+            }
+        }
         let next = self.requested.front_mut().ok_or(Outcome::Failed)?;
         match reply {
             Reply::Admitted { admissions, .. } if was_awaiting_admission => {
@@ -175,7 +195,7 @@ impl Fetch {
                 next.header = Some((grant, commit));
             }
             Reply::Chunk if next.header.is_some() => {}
-            Reply::Missing { index } if index == next.get_index => _ = self.requested.pop_front(),
+
             Reply::Rejected(Rejection::Expired) => {
                 self.is_incomplete = true;
                 self.requested.clear();

@@ -14,15 +14,55 @@ pub(super) struct Entry {
     pub(super) handle: BlockHandle,
     /// Whether the handover is incomplete without that receipt.
     pub(super) is_required: bool,
+    /// Whether the copy was only on a drive. It then waits for all copies in memory.
+    pub(super) is_on_disk: bool,
+}
+
+/// The required entries, and the copies that have no target at all.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RequiredCounts {
+    pub(super) in_memory: u64,
+    /// A join waits for these only until a timeout.
+    pub(super) on_disk: u64,
+}
+
+impl RequiredCounts {
+    pub(super) fn add(&mut self, entry: Entry) {
+        *self.select_count(entry) += u64::from(entry.is_required);
+    }
+
+    pub(super) fn remove(&mut self, entry: Entry) {
+        *self.select_count(entry) -= u64::from(entry.is_required);
+    }
+
+    pub(super) fn is_empty(self) -> bool {
+        self.in_memory + self.on_disk == 0
+    }
+
+    fn select_count(&mut self, entry: Entry) -> &mut u64 {
+        if entry.is_on_disk { &mut self.on_disk } else { &mut self.in_memory }
+    }
+}
+
+/// One receiver's entries, in the order of their offers.
+#[derive(Default)]
+pub(super) struct EntryQueue {
+    pub(super) in_memory: VecDeque<Entry>,
+    pub(super) on_disk: VecDeque<Entry>,
+}
+
+impl EntryQueue {
+    pub(super) fn select_part(&mut self, is_on_disk: bool) -> &mut VecDeque<Entry> {
+        if is_on_disk { &mut self.on_disk } else { &mut self.in_memory }
+    }
 }
 
 /// The copies to offer.
 #[derive(Default)]
 pub(super) struct Plan {
     /// By the receiver's index in the router's ring.
-    pub(super) queues: BTreeMap<usize, VecDeque<Entry>>,
-    /// The required entries, and the copies that have no target at all.
-    pub(super) required_count: u64,
+    pub(super) queues: BTreeMap<usize, EntryQueue>,
+    pub(super) required: RequiredCounts,
     /// Whether a copy stays although the node is no target of it. A change of any member's state can exclude it.
     pub(super) has_displaced_copies: bool,
 }
@@ -64,6 +104,14 @@ impl Router {
     /// Plans all copies, and removes those that the ring excludes. The blocks of a run stay together, at the rank of
     /// the most valuable one.
     pub(super) fn scan_store(&self, store: &BlockStore) -> Plan {
+        store.run_scan(|| {
+            let mut plan = self.scan_memory(store);
+            self.scan_disk(store, &mut plan);
+            plan
+        })
+    }
+
+    fn scan_memory(&self, store: &BlockStore) -> Plan {
         let (mut plan, mut roles) = (Plan::default(), HashMap::new());
         let mut copies = store.select_copies(|handle, receipt| {
             let role = *roles.entry(handle.placement).or_insert_with(|| self.find_role(handle.placement));
@@ -75,25 +123,39 @@ impl Router {
             }
             (!matches!(role, Role::Holder)).then_some((handle, role))
         });
-        let mut run_ranks = HashMap::new();
-        for (rank, (handle, _)) in copies.iter().enumerate() {
-            run_ranks.entry(handle.placement).or_insert(rank);
-        }
-        copies.sort_by_cached_key(|(handle, _)| run_ranks[&handle.placement]);
+        group_by_run(&mut copies);
         for (handle, role) in copies {
             // A joiner is ready only with its blocks, although readers would find these without it.
             let is_for_joiner =
                 matches!(role, Role::Substitute { first_target } if self.is_in_transit(first_target));
-            plan.add_copy(store, handle, role, is_for_joiner);
+            plan.add_copy(store, Entry { handle, is_required: is_for_joiner, is_on_disk: false }, role);
         }
         plan
+    }
+
+    /// A joiner does not wait for a substitute's disk, because a full share would take hours of its write budget.
+    fn scan_disk(&self, store: &BlockStore, plan: &mut Plan) {
+        let mut roles = HashMap::new();
+        let mut copies = store.select_disk_copies(|handle| {
+            let role = *roles.entry(handle.placement).or_insert_with(|| self.find_role(handle.placement));
+            (!matches!(role, Role::Holder)).then_some((handle, role))
+        });
+        group_by_run(&mut copies);
+        copies.sort_by_key(|(_, role)| matches!(role, Role::Substitute { .. }));
+        for (handle, role) in copies {
+            plan.add_copy(store, Entry { handle, is_required: false, is_on_disk: true }, role);
+        }
     }
 
     /// Plans copies that were accepted after the scan began, and so have no receipt.
     pub(super) fn route_copies(&self, store: &BlockStore, handles: &[BlockHandle]) -> Plan {
         let mut plan = Plan::default();
         for &handle in handles {
-            plan.add_copy(store, handle, self.find_role(handle.placement), false);
+            plan.add_copy(
+                store,
+                Entry { handle, is_required: false, is_on_disk: false },
+                self.find_role(handle.placement),
+            );
         }
         plan
     }
@@ -137,20 +199,30 @@ impl Router {
     }
 }
 
+/// Moves the blocks of each run to the rank of its first one.
+fn group_by_run(copies: &mut [(BlockHandle, Role)]) {
+    let mut run_ranks = HashMap::new();
+    for (rank, (handle, _)) in copies.iter().enumerate() {
+        run_ranks.entry(handle.placement).or_insert(rank);
+    }
+    copies.sort_by_cached_key(|(handle, _)| run_ranks[&handle.placement]);
+}
+
 impl Plan {
-    fn add_copy(&mut self, store: &BlockStore, handle: BlockHandle, role: Role, is_for_joiner: bool) {
-        let (receiver, is_required) = match role {
+    /// A displaced copy is always required.
+    fn add_copy(&mut self, store: &BlockStore, mut entry: Entry, role: Role) {
+        let receiver = match role {
             Role::Holder => return,
-            Role::Excluded => return store.remove_excluded_copy(handle),
-            Role::Substitute { first_target } => (Some(first_target), is_for_joiner),
+            Role::Excluded => return store.remove_excluded_copy(entry.handle),
+            Role::Substitute { first_target } => Some(first_target),
             Role::Displaced { receiver } => {
-                self.has_displaced_copies = true;
-                (receiver, true)
+                (self.has_displaced_copies, entry.is_required) = (true, true);
+                receiver
             }
         };
-        self.required_count += u64::from(is_required);
+        self.required.add(entry);
         if let Some(receiver) = receiver {
-            self.queues.entry(receiver).or_default().push_back(Entry { handle, is_required });
+            self.queues.entry(receiver).or_default().select_part(entry.is_on_disk).push_back(entry);
         }
     }
 }

@@ -1,15 +1,15 @@
 //! The sender's side: one queue for each target, its offers and their receipts.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::message::moves::{Decision, Offer, OfferedBlock, Receipt};
+use kvfence_core::message::moves::{Decision, Offer, Receipt};
 use kvfence_core::ring::{Epoch, Member, MemberState};
 use kvfence_core::time::Timestamp;
 
 use super::MoveCounters;
-use super::router::{Entry, Plan, Router};
+use super::router::{Entry, EntryQueue, Plan, RequiredCounts, Router};
 use super::timers::{Timer, TimerTable};
 use crate::state::store::{BlockStore, CopyReceipt, RingView};
 
@@ -30,6 +30,11 @@ const MAX_FAILURE_COUNT: u32 = 2;
 /// while the ring keeps changing.
 pub(super) const SCAN_DELAY_PER_BLOCK: Duration = Duration::from_micros(5);
 
+/// Like [`SCAN_DELAY_PER_BLOCK`], for each entry of the disk tier.
+const SCAN_DELAY_PER_DISK_ENTRY: Duration = Duration::from_micros(1);
+/// The longest time for which a join waits for copies that are only on a drive. The rest count as evicted.
+pub const DISK_HANDOVER_TIMEOUT: Duration = Duration::from_secs(3600);
+
 /// An offer without a receipt.
 struct OpenOffer {
     id: u64,
@@ -40,18 +45,20 @@ struct OpenOffer {
 /// The blocks for one target.
 pub(super) struct Destination {
     member: Member,
-    queue: VecDeque<Entry>,
+    queue: EntryQueue,
     offer: Option<OpenOffer>,
     failure_count: u32,
 }
 
 impl Destination {
     fn new(member: Member, failure_count: u32) -> Self {
-        Self { member, queue: VecDeque::new(), offer: None, failure_count }
+        Self { member, queue: EntryQueue::default(), offer: None, failure_count }
     }
 
     fn count_pending_blocks(&self) -> u64 {
-        (self.queue.len() + self.offer.as_ref().map_or(0, |offer| offer.entries.len())) as u64
+        (self.queue.in_memory.len()
+            + self.queue.on_disk.len()
+            + self.offer.as_ref().map_or(0, |offer| offer.entries.len())) as u64
     }
 
     fn has_failed(&self) -> bool {
@@ -65,7 +72,9 @@ pub(super) struct Sender {
     router: Arc<Router>,
     destinations: BTreeMap<Epoch, Destination>,
     /// The copies that keep the handover under `router` from completing.
-    required_count: u64,
+    required: RequiredCounts,
+    /// When the handover stops waiting for copies on a drive; `None` while it waits for none.
+    disk_deadline: Option<Timestamp>,
     /// Whether any change of a member needs a scan, even if the targets stay the same.
     depends_on_members: bool,
     /// The last router under which the handover has completed.
@@ -92,17 +101,20 @@ impl Sender {
     pub(super) fn poll_scan(
         &self,
         view: &Arc<RingView>,
-        block_count: usize,
+        (block_count, disk_entry_count): (usize, usize),
         timers: &mut TimerTable,
         now: Timestamp,
     ) -> Option<Router> {
         let failed = self.destinations.iter().filter(|(_, destination)| destination.has_failed());
         let failed_epochs: Vec<_> = failed.map(|(&epoch, _)| epoch).collect();
         let is_needed = self.is_outdated(view)
-            || (self.required_count > 0 && failed_epochs != self.router.failed_epochs())
-            || self.count_pending_blocks() > (2 * block_count + MAX_ENTRIES_PER_LOCK) as u64;
+            || (!self.required.is_empty() && failed_epochs != self.router.failed_epochs())
+            || self.count_pending_blocks()
+                > (2 * (block_count + disk_entry_count) + MAX_ENTRIES_PER_LOCK) as u64;
         (is_needed && !timers.is_running(Timer::Scan)).then(|| {
-            timers.start(Timer::Scan, now + SCAN_DELAY_PER_BLOCK.mul_f64(block_count as f64));
+            let delay = SCAN_DELAY_PER_BLOCK.mul_f64(block_count as f64)
+                + SCAN_DELAY_PER_DISK_ENTRY.mul_f64(disk_entry_count as f64);
+            timers.start(Timer::Scan, now + delay);
             Router::new(view.clone(), failed_epochs)
         })
     }
@@ -123,7 +135,8 @@ impl Sender {
                 member.map(|member| (epoch, Destination::new(member.clone(), destination.failure_count)));
             self.destinations.extend(kept);
         }
-        (self.router, self.required_count, self.depends_on_members) = (Arc::new(router), 0, false);
+        (self.router, self.required, self.depends_on_members) =
+            (Arc::new(router), RequiredCounts::default(), false);
         for epoch in self.add_plan(plan) {
             // A target that already waits for blocks needs no further announcement.
             if previous.get(&epoch).is_none_or(|known| known.count_pending_blocks() == 0) {
@@ -142,7 +155,7 @@ impl Sender {
         timers: &mut TimerTable,
         now: Timestamp,
     ) {
-        let is_urgent = has_max_age || plan.required_count > 0;
+        let is_urgent = has_max_age || !plan.required.is_empty();
         for epoch in self.add_plan(plan).into_iter().filter(|_| is_urgent) {
             timers.shorten(Timer::Announcement(epoch), now + URGENT_DELAY);
         }
@@ -151,7 +164,8 @@ impl Sender {
     /// Returns the targets that had no blocks before.
     fn add_plan(&mut self, plan: Plan) -> Vec<Epoch> {
         let mut epochs = Vec::new();
-        self.required_count += plan.required_count;
+        self.required.in_memory += plan.required.in_memory;
+        self.required.on_disk += plan.required.on_disk;
         self.depends_on_members |= plan.has_displaced_copies;
         for (index, mut queue) in plan.queues {
             let member = &self.router.view().members()[index];
@@ -161,7 +175,8 @@ impl Sender {
                 destination.queue = queue;
                 epochs.push(member.epoch);
             } else {
-                destination.queue.append(&mut queue);
+                destination.queue.in_memory.append(&mut queue.in_memory);
+                destination.queue.on_disk.append(&mut queue.on_disk);
             }
         }
         epochs
@@ -169,8 +184,13 @@ impl Sender {
 
     /// Completes the handover under the current router, unless a copy needs a receipt. The caller has passed all copies
     /// to [`Self::handle_copies`], and no open reservation can become a displaced copy.
-    pub(super) fn try_complete(&mut self) {
-        if self.required_count == 0 && self.router.view().own_index().is_some() {
+    pub(super) fn try_complete(&mut self, now: Timestamp) {
+        // A drain has its own timeout.
+        let is_draining = self.router.view().get_own_state() == Some(MemberState::Standby);
+        self.disk_deadline =
+            (self.required.on_disk > 0).then(|| self.disk_deadline.unwrap_or(now + DISK_HANDOVER_TIMEOUT));
+        let is_disk_done = self.disk_deadline.is_none_or(|deadline| now >= deadline && !is_draining);
+        if self.required.in_memory == 0 && is_disk_done && self.router.view().own_index().is_some() {
             self.completed_router = self.router.clone();
         }
     }
@@ -190,7 +210,7 @@ impl Sender {
         for (&epoch, destination) in &self.destinations {
             let block_count = destination.count_pending_blocks();
             // A failed target is asked even without blocks, because the target that has them may fail too.
-            let is_needed = block_count > 0 || (destination.has_failed() && self.required_count > 0);
+            let is_needed = block_count > 0 || (destination.has_failed() && !self.required.is_empty());
             if is_needed
                 && !timers.is_running(Timer::Announcement(epoch))
                 && self.running_announcement_count < MAX_RUNNING_ANNOUNCEMENTS
@@ -232,7 +252,7 @@ impl Sender {
         };
         let Some(offer) = destination.offer.take_if(is_answered) else { return };
         let targets_version = self.router.view().targets_version();
-        for (Entry { handle, is_required }, decision) in offer.entries.into_iter().zip(receipt.decisions) {
+        for (entry @ Entry { handle, .. }, decision) in offer.entries.into_iter().zip(receipt.decisions) {
             let (is_redundant, counter) = match decision {
                 Decision::Held { higher_age } => {
                     higher_age.inspect(|&age| store.raise_age(handle, age, offer.created_at));
@@ -252,7 +272,7 @@ impl Sender {
                 handle,
                 Some(CopyReceipt { receiver: receiver.incarnation, targets_version, is_redundant }),
             );
-            self.required_count -= u64::from(is_required);
+            self.required.remove(entry);
         }
     }
 
@@ -274,15 +294,25 @@ impl Sender {
         };
         let Some(destination) = self.destinations.get_mut(&receiver) else { return offer };
         let repeated_entries = destination.offer.take().into_iter().flat_map(|offer| offer.entries);
-        repeated_entries.rev().for_each(|entry| destination.queue.push_front(entry));
-        let mut entries = Vec::new();
-        for entry in std::iter::from_fn(|| destination.queue.pop_front()).take(MAX_ENTRIES_PER_LOCK) {
-            let Some((block, metadata)) = store.export_block(entry.handle, now) else {
-                self.required_count -= u64::from(entry.is_required);
+        repeated_entries
+            .rev()
+            .for_each(|entry| destination.queue.select_part(entry.is_on_disk).push_front(entry));
+        // The receiver postpones a whole offer for its write budget, so blocks in memory share none with those on a drive.
+        let (mut entries, is_on_disk) = (Vec::new(), destination.queue.in_memory.is_empty());
+        for _ in 0..MAX_ENTRIES_PER_LOCK {
+            let Some(entry) = destination.queue.select_part(is_on_disk).pop_front() else { break };
+            let Some(block) = store.export_block(entry.handle, now) else {
+                self.required.remove(entry);
                 continue;
             };
-            let (namespace, key) = (block.namespace().clone(), *block.key());
-            offer.blocks.push(OfferedBlock { namespace, key, commit_id: entry.handle.commit_id, metadata });
+            if block.is_on_disk && !is_on_disk {
+                let evicted_entry = Entry { is_on_disk: true, ..entry };
+                self.required.remove(entry);
+                self.required.add(evicted_entry);
+                destination.queue.on_disk.push_front(evicted_entry);
+                continue;
+            }
+            offer.blocks.push(block);
             entries.push(entry);
             if entries.len() == MAX_OFFER_BLOCKS {
                 break;
@@ -291,7 +321,7 @@ impl Sender {
         destination.offer = Some(OpenOffer { id: offer.id, entries, created_at: now });
         offer.pending_count = destination.count_pending_blocks();
         if offer.pending_count == 0 {
-            destination.queue = VecDeque::new();
+            destination.queue = EntryQueue::default();
         } else if destination.failure_count == 0 {
             // Only another announcement can confirm or refute a failed one.
             timers.start(Timer::Announcement(receiver), now + ANNOUNCEMENT_INTERVAL);
@@ -303,7 +333,7 @@ impl Sender {
         self.destinations.values().map(Destination::count_pending_blocks).sum()
     }
 
-    pub(super) fn count_required_blocks(&self) -> u64 {
-        self.required_count
+    pub(super) fn get_required_counts(&self) -> RequiredCounts {
+        self.required
     }
 }

@@ -1,15 +1,20 @@
 //! Answers authorized probes, and decides which blocks of a get are queued.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::message::{Admission, Batch, Purpose, Rejection, Reply};
+use kvfence_core::message::{Admission, Batch, DiskProbe, Purpose, Rejection, Reply};
 use kvfence_core::time::Timestamp;
+use kvfence_disk::state::ReadFailure;
 
+use super::disk_waits::DiskWaits;
+use super::open_get::OpenGet;
 use super::transfer::{Transfer, check_read};
 use super::transfer_queue::TransferQueue;
 use crate::state::node::NodeState;
-use crate::state::schedule::{Decision, Demand, MOVE_TENANT};
+use crate::state::schedule::{Decision, Demand};
+use crate::state::store::{BlockStore, FoundCopy, ReadStart};
 
 pub(super) struct GetRequest {
     pub(super) request_id: u64,
@@ -18,7 +23,7 @@ pub(super) struct GetRequest {
     pub(super) block_bytes: usize,
     pub(super) max_wait: Duration,
     pub(super) is_probed: bool,
-    /// Whether another node takes the blocks over. They then count as no hits, and wait for all other gets.
+    /// See [`OpenGet::is_move`].
     pub(super) is_move: bool,
 }
 
@@ -31,14 +36,21 @@ pub(super) fn probe_blocks(
 ) -> Result<Reply, Rejection> {
     let context_count = batch.context_count as usize;
     let (store, grant) = check_read(node, batch, now + batch.timeout, now)?;
-    let commits: Vec<_> = store.probe_batch(batch, purpose, now).collect();
+    let (mut commits, mut disk) = (Vec::with_capacity(batch.keys.len()), DiskProbe::default());
+    for copy in store.probe_batch(batch, purpose, now) {
+        if let Some(wait) = copy.and_then(|copy| copy.disk_wait) {
+            disk.is_on_disk.resize(batch.keys.len(), false);
+            (disk.is_on_disk[commits.len()], disk.wait) = (true, disk.wait.max(wait));
+        }
+        commits.push(copy.map(|copy| copy.commit));
+    }
     let hit_count = commits[context_count..].iter().flatten().count();
     node.metrics().record_probe(purpose, hit_count, commits.len() - context_count - hit_count);
     let tenant = Some(batch.namespace.tenant.clone());
     let (wait, demand_bytes) = transfers.scheduled().update(now, |scheduler, id, now| {
         (scheduler.estimate_wait(id, &tenant, now), scheduler.compute_demand_bytes(now))
     });
-    Ok(Reply::Probed { grant, wait, demand_bytes, commits, disk: Default::default() })
+    Ok(Reply::Probed { grant, wait, demand_bytes, commits, disk })
 }
 
 pub(super) fn find_ages(node: &NodeState, batch: &Batch, now: Timestamp) -> Result<Reply, Rejection> {
@@ -53,38 +65,72 @@ pub(super) fn admit_get(
     GetRequest { request_id, batch, block_bytes, max_wait, is_probed, is_move }: GetRequest,
     now: Timestamp,
 ) -> Result<Reply, Rejection> {
-    let deadline = now + batch.timeout;
-    let (store, _) = check_read(node, &batch, deadline, now)?;
-    let (mut admissions, mut indexes) = (Vec::with_capacity(batch.keys.len()), VecDeque::new());
+    let (store, _) = check_read(node, &batch, now + batch.timeout, now)?;
+    let mut admissions = Vec::with_capacity(batch.keys.len());
+    let (mut indexes, mut disk_indexes) = (VecDeque::new(), Vec::new());
     let purpose = if is_probed { Purpose::Recheck } else { Purpose::Restore };
-    for (index, commit) in (0..).zip(store.probe_batch(&batch, purpose, now)) {
-        let (is_present, is_context) = (commit.is_some(), index < batch.context_count);
-        admissions.push(if is_present { Admission::Refused } else { Admission::Absent });
-        indexes.extend((is_present && !is_context).then_some(index));
+    for (index, copy) in (0..).zip(store.probe_batch(&batch, purpose, now)) {
+        admissions.push(if copy.is_some() { Admission::Refused } else { Admission::Absent });
+        match copy.filter(|_| index >= batch.context_count) {
+            Some(FoundCopy { disk_wait: None, .. }) => indexes.push_back(index),
+            Some(_) => disk_indexes.push(index),
+            None => {}
+        }
     }
+    let present_count = indexes.len() + disk_indexes.len();
+    let may_queue = !transfers.is_full() && (is_move || !node.is_link_reserved_for_drain(block_bytes));
+    let get = OpenGet::new(request_id, batch, (block_bytes, is_move), transfers.memory_bytes(), now);
     let demand = Demand {
-        tenant: Some(if is_move { MOVE_TENANT.into() } else { batch.namespace.tenant.clone() }),
+        tenant: get.select_tenant(),
         block_bytes: block_bytes as u64,
-        block_count: if !is_move && node.is_link_reserved_for_drain(block_bytes) { 0 } else { indexes.len() },
+        block_count: if may_queue { indexes.len() } else { 0 },
         max_wait,
-        timeout: deadline.duration_since(now),
+        timeout: get.batch.timeout,
     };
     let Decision { wait, block_count, transfer } = transfers.admit(demand, now);
+    // No block is read behind one that the link refuses.
+    let end_index =
+        if may_queue && wait <= max_wait { indexes.get(block_count).copied().unwrap_or(u32::MAX) } else { 0 };
+    disk_indexes.retain(|&index| index < end_index);
+    queue_disk_reads(transfers.disk_waits(), (&store, &get), &mut disk_indexes, max_wait, now);
+    indexes.truncate(block_count);
+    indexes.iter().chain(&disk_indexes).for_each(|&index| admissions[index as usize] = Admission::Queued);
     if !is_move {
         let counters = &node.metrics().counters;
-        counters.get_misses.inc_by((batch.keys.len() - batch.context_count as usize - indexes.len()) as u64);
-        counters.refused_gets.inc_by((indexes.len() - block_count) as u64);
+        counters
+            .get_misses
+            .inc_by((admissions.len() - get.batch.context_count as usize - present_count) as u64);
+        counters.refused_gets.inc_by((present_count - block_count - disk_indexes.len()) as u64);
     }
-    indexes.truncate(block_count);
-    indexes.iter().for_each(|&index| admissions[index as usize] = Admission::Queued);
     if block_count > 0 {
-        transfers.insert(
-            transfer,
-            request_id,
-            Transfer::from_get(batch, block_bytes, deadline, indexes, is_move),
-        );
+        transfers.insert(transfer, request_id, Transfer::from_get(get, indexes));
     }
     Ok(Reply::Admitted { wait, admissions })
+}
+
+/// Keeps the leading `indexes` whose reads can start in time: the first within `max_wait`, and all by the deadline.
+fn queue_disk_reads(
+    disk_waits: &mut DiskWaits,
+    (store, get): (&BlockStore, &Arc<OpenGet>),
+    indexes: &mut Vec<u32>,
+    mut max_wait: Duration,
+    now: Timestamp,
+) {
+    let queued_indexes = indexes.iter().take_while(|&&index| {
+        match disk_waits.request_read(
+            store,
+            (get, index),
+            std::mem::replace(&mut max_wait, Duration::MAX),
+            now,
+        ) {
+            Ok(ReadStart::Waiting) => {}
+            Err(ReadFailure::Overloaded) => return false,
+            result => disk_waits.add_ended_block((get.clone(), index), result.map(drop)),
+        }
+        true
+    });
+    let queued_count = queued_indexes.count();
+    indexes.truncate(queued_count);
 }
 
 pub(super) fn admit_ping(
@@ -94,8 +140,8 @@ pub(super) fn admit_ping(
     now: Timestamp,
 ) -> Result<(), Rejection> {
     let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
-    let demand =
-        Demand { tenant: None, block_bytes: payload_bytes as u64, block_count: 1, max_wait, timeout };
+    let block_count = usize::from(!transfers.is_full());
+    let demand = Demand { tenant: None, block_bytes: payload_bytes as u64, block_count, max_wait, timeout };
     let Decision { block_count: 1, transfer, .. } = transfers.admit(demand, now) else {
         return Err(Rejection::Overloaded);
     };

@@ -1,10 +1,17 @@
 //! A connection's queued gets and pings, which it sends under the scheduler's grants.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
+use kvfence_core::message::{Purpose, Reply};
 use kvfence_core::time::Timestamp;
+use kvfence_disk::state::ReadFailure;
 
 use super::action::OutgoingFrame;
+use super::disk_waits::{DiskWaits, create_failure_reply};
+use super::open_get::{MemoryCharge, OpenGet};
 use super::transfer::Transfer;
 use crate::state::node::NodeState;
 use crate::state::schedule::{Decision, Delivery, Demand, Scheduler, SendGrant, SendResult, TransferId};
@@ -25,8 +32,9 @@ pub(super) struct TransferQueue {
     segment_bytes: u64,
     max_write_bytes: usize,
     /// Each with its request id.
-    transfers: BTreeMap<TransferId, (u64, Transfer)>,
-    memory_bytes: usize,
+    transfers: BTreeMap<TransferId, (u64, Transfer, MemoryCharge)>,
+    disk_waits: DiskWaits,
+    memory_bytes: Arc<AtomicUsize>,
     active: Option<ActiveGrant>,
     /// Whether the scheduler has had a transfer since the last look for a grant.
     may_have_grant: bool,
@@ -35,13 +43,19 @@ pub(super) struct TransferQueue {
 }
 
 impl TransferQueue {
-    pub(super) fn new(scheduled: ScheduledConnection, segment_bytes: u64, max_write_bytes: usize) -> Self {
+    pub(super) fn new(
+        scheduled: ScheduledConnection,
+        disk_waits: DiskWaits,
+        segment_bytes: u64,
+        max_write_bytes: usize,
+    ) -> Self {
         Self {
             scheduled,
             segment_bytes,
             max_write_bytes,
             transfers: BTreeMap::new(),
-            memory_bytes: 0,
+            disk_waits,
+            memory_bytes: Arc::default(),
             active: None,
             may_have_grant: false,
             is_block_open: false,
@@ -51,6 +65,23 @@ impl TransferQueue {
 
     pub(super) fn scheduled(&self) -> &ScheduledConnection {
         &self.scheduled
+    }
+
+    pub(super) fn disk_waits(&mut self) -> &mut DiskWaits {
+        &mut self.disk_waits
+    }
+
+    pub(super) fn get_disk_poll_time(&self) -> Option<Timestamp> {
+        self.disk_waits.get_poll_time()
+    }
+
+    pub(super) fn memory_bytes(&self) -> &Arc<AtomicUsize> {
+        &self.memory_bytes
+    }
+
+    /// Whether a further get or ping is refused.
+    pub(super) fn is_full(&self) -> bool {
+        self.memory_bytes.load(Ordering::Relaxed) >= MAX_TRANSFER_MEMORY_BYTES
     }
 
     pub(super) fn is_block_open(&self) -> bool {
@@ -66,36 +97,86 @@ impl TransferQueue {
     }
 
     /// If the decision has blocks, the caller must [`Self::insert`] their transfer.
-    pub(super) fn admit(&self, mut demand: Demand, now: Timestamp) -> Decision {
-        if self.memory_bytes >= MAX_TRANSFER_MEMORY_BYTES {
-            demand.block_count = 0;
-        }
+    pub(super) fn admit(&self, demand: Demand, now: Timestamp) -> Decision {
         self.scheduled.update(now, |scheduler, id, now| scheduler.admit(id, &demand, now))
     }
 
     pub(super) fn insert(&mut self, id: TransferId, request_id: u64, transfer: Transfer) {
-        self.memory_bytes += transfer.count_memory_bytes();
-        self.transfers.insert(id, (request_id, transfer));
+        let memory = MemoryCharge::new(&self.memory_bytes, 2 * size_of::<Transfer>());
+        self.transfers.insert(id, (request_id, transfer, memory));
         self.may_have_grant = true;
     }
 
-    fn remove(&mut self, id: TransferId) {
-        let transfer = self.transfers.remove(&id);
-        self.memory_bytes -= transfer.map_or(0, |(_, transfer)| transfer.count_memory_bytes());
+    /// Queues the blocks whose reads have ended for the link, and passes the replies without payload to `emit`.
+    pub(super) fn poll_disk(&mut self, node: &NodeState, now: Timestamp, mut emit: impl FnMut(u64, Reply)) {
+        let ended_blocks = self.disk_waits.take_ended_blocks(now);
+        for blocks in ended_blocks.chunk_by(|((left, _), _), ((right, _), _)| Arc::ptr_eq(left, right)) {
+            let get = &blocks[0].0.0;
+            if get.is_rejected() {
+                get.record_dropped(node, blocks.len());
+                continue;
+            }
+            let mut fail_block =
+                |index, failure| emit(get.request_id, create_failure_reply(node, (get, index), failure));
+            let mut indexes = VecDeque::new();
+            for &((_, index), result) in blocks {
+                match result {
+                    // Only a transfer says that a block is absent, because that needs the lease.
+                    Ok(()) | Err(ReadFailure::NotFound) => indexes.push_back(index),
+                    Err(failure) => fail_block(index, failure),
+                }
+            }
+            self.queue_read_blocks(node, get, indexes, now)
+                .into_iter()
+                .for_each(|index| fail_block(index, ReadFailure::Overloaded));
+        }
+        self.disk_waits.take_notice(now).into_iter().for_each(|reply| emit(0, reply));
+    }
+
+    /// Returns the blocks for which the link has no time.
+    fn queue_read_blocks(
+        &mut self,
+        node: &NodeState,
+        get: &Arc<OpenGet>,
+        mut indexes: VecDeque<u32>,
+        now: Timestamp,
+    ) -> VecDeque<u32> {
+        if indexes.is_empty() {
+            return indexes;
+        }
+        // The probe found no block in memory to count its use for.
+        if let Some(store) = node.get_store().filter(|_| !get.is_move) {
+            for &index in &indexes {
+                store.probe(&get.batch.namespace, &get.batch.keys[index as usize], Purpose::Restore, now);
+            }
+        }
+        let demand = Demand {
+            tenant: get.select_tenant(),
+            block_bytes: get.block_bytes as u64,
+            block_count: indexes.len(),
+            max_wait: Duration::MAX,
+            timeout: get.deadline.duration_since(now),
+        };
+        let Decision { block_count, transfer, .. } = self.admit(demand, now);
+        let refused_indexes = indexes.split_off(block_count);
+        if block_count > 0 {
+            self.insert(transfer, get.request_id, Transfer::from_get(get.clone(), indexes));
+        }
+        refused_indexes
     }
 
     pub(super) fn cancel(&mut self, node: &NodeState, request_id: u64, now: Timestamp) {
-        let mut transfers = self.transfers.iter_mut();
-        let Some((&transfer_id, (_, transfer))) = transfers.find(|(_, (id, _))| *id == request_id) else {
-            return;
-        };
-        transfer.cancel(node);
-        let remaining_bytes = transfer.count_remaining_bytes();
-        self.scheduled
-            .update(now, |scheduler, id, now| scheduler.cancel(id, transfer_id, remaining_bytes, now));
-        if remaining_bytes == 0 {
-            self.remove(transfer_id);
-        }
+        self.disk_waits.cancel_get(request_id);
+        self.transfers.retain(|&transfer_id, (id, transfer, _)| {
+            if *id != request_id {
+                return true;
+            }
+            transfer.cancel(node);
+            let remaining_bytes = transfer.count_remaining_bytes();
+            self.scheduled
+                .update(now, |scheduler, id, now| scheduler.cancel(id, transfer_id, remaining_bytes, now));
+            remaining_bytes > 0
+        });
     }
 
     pub(super) fn begin_write(
@@ -109,15 +190,16 @@ impl TransferQueue {
             self.active = grant.map(|grant| ActiveGrant { grant, sent_bytes: 0 });
         }
         let Some(ActiveGrant { grant, sent_bytes }) = &mut self.active else { return false };
-        if let Some((request_id, transfer)) = self.transfers.get_mut(&grant.transfer) {
+        if let Some((request_id, transfer, _)) = self.transfers.get_mut(&grant.transfer) {
             let max_bytes = self.max_write_bytes.min((grant.byte_count - *sent_bytes) as usize);
-            *sent_bytes += transfer.emit_replies(node, max_bytes, now, |reply, payload| {
-                emit(OutgoingFrame {
-                    request_id: *request_id,
-                    response: node.create_response(reply),
-                    payload,
-                });
-            }) as u64;
+            *sent_bytes +=
+                transfer.emit_replies((node, &mut self.disk_waits), max_bytes, now, |reply, payload| {
+                    emit(OutgoingFrame {
+                        request_id: *request_id,
+                        response: node.create_response(reply),
+                        payload,
+                    });
+                }) as u64;
             self.is_block_open = transfer.is_block_open();
         }
         true
@@ -127,7 +209,7 @@ impl TransferQueue {
     fn count_unwritten_bytes(&self) -> u64 {
         let Some(ActiveGrant { grant, sent_bytes }) = self.active else { return 0 };
         let transfer = self.transfers.get(&grant.transfer);
-        transfer.map_or(0, |(_, transfer)| transfer.count_sendable_bytes(grant.byte_count - sent_bytes))
+        transfer.map_or(0, |(_, transfer, _)| transfer.count_sendable_bytes(grant.byte_count - sent_bytes))
     }
 
     pub(super) fn finish_write(&mut self, now: Timestamp, read_delivery: impl FnOnce() -> Delivery) -> bool {
@@ -136,9 +218,9 @@ impl TransferQueue {
             return false;
         };
         let transfer = self.transfers.get(&grant.transfer);
-        let remaining_bytes = transfer.map_or(0, |(_, transfer)| transfer.count_remaining_bytes());
+        let remaining_bytes = transfer.map_or(0, |(_, transfer, _)| transfer.count_remaining_bytes());
         if remaining_bytes == 0 {
-            self.remove(grant.transfer);
+            self.transfers.remove(&grant.transfer);
         }
         let delivery = if self.report_at.is_none() && sent_bytes <= self.segment_bytes {
             // The scheduler does not wait for the acknowledgement of one segment.

@@ -15,10 +15,19 @@ use kvfence_core::membership::subtract_drift_margin;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
+use kvfence_disk::state::ListedBlock;
 
 use super::age::AgeOrigin;
 use super::partition::Partition;
 use crate::arena::Allocation;
+
+/// The block that a request names, with its tenant's maximum age.
+pub(super) struct BlockName<'a> {
+    pub(super) id: BlockId,
+    pub(super) namespace: &'a Namespace,
+    pub(super) key: &'a BlockKey,
+    pub(super) max_age: Option<Duration>,
+}
 
 /// Names one commit of one store, with one placement. It does not pin the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +35,23 @@ pub(crate) struct BlockHandle {
     pub(super) id: BlockId,
     pub(crate) commit_id: CommitId,
     pub(crate) placement: Placement,
+}
+
+impl From<ListedBlock<'_>> for BlockHandle {
+    fn from(block: ListedBlock) -> Self {
+        Self { id: block.id, commit_id: block.info.commit_id, placement: block.info.placement }
+    }
+}
+
+/// Returns what a client learns about a copy, in memory or on a drive.
+pub(super) fn create_commit(
+    (id, checksum, age_origin): (CommitId, Checksum, AgeOrigin),
+    popularity: u32,
+    max_age: Option<Duration>,
+    now: Timestamp,
+) -> Commit {
+    let remaining_age = max_age.map(|max_age| age_origin.compute_remaining_age(max_age, now));
+    Commit { id, checksum, popularity, remaining_age: remaining_age.map(subtract_drift_margin) }
 }
 
 /// A complete, verified block. Its memory stays in place and unchanged while an `Arc` pins it.
@@ -79,13 +105,8 @@ impl CommittedBlock {
     }
 
     pub(super) fn describe_commit(&self, max_age: Option<Duration>, now: Timestamp) -> Commit {
-        let remaining_age = max_age.map(|max_age| self.age_origin.load().compute_remaining_age(max_age, now));
-        Commit {
-            id: self.commit_id,
-            checksum: self.checksum,
-            popularity: self.popularity.load().compute_value(now),
-            remaining_age: remaining_age.map(subtract_drift_margin),
-        }
+        let popularity = self.popularity.load().compute_value(now);
+        create_commit((self.commit_id, self.checksum, self.age_origin.load()), popularity, max_age, now)
     }
 
     /// Whether the bytes still match the writer's checksum.

@@ -1,34 +1,35 @@
 //! The store's lock and state, and the calls that need no memory: reads and purges.
 
-use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::eviction::{BlockId, UseKind};
+use kvfence_core::eviction::UseKind;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
-use kvfence_core::message::{Batch, Commit, Purpose};
+use kvfence_core::message::{Batch, Commit, POPULARITY_PER_USE, Purpose};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_core::write_admission::LastPurge;
+use kvfence_disk::state::WriteCause;
 use parking_lot::{Mutex, RwLock};
 
-use super::block::{BlockHandle, CommittedBlock};
+use super::block::{BlockHandle, BlockName, CommittedBlock, create_commit};
 use super::claims::ClaimTable;
 use super::context::StoreContext;
+use super::disk_link::DiskLink;
 use super::index::{Index, Usage};
 use super::ring_view::RingView;
 
 /// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
 pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;
 
-/// The block that a request names, with its tenant's maximum age.
-pub(super) struct BlockName<'a> {
-    pub(super) id: BlockId,
-    pub(super) namespace: &'a Namespace,
-    pub(super) key: &'a BlockKey,
-    pub(super) max_age: Option<Duration>,
+/// A copy that a probe has found.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct FoundCopy {
+    pub(crate) commit: Commit,
+    /// If the copy is only on a drive, the time after which its read would start.
+    pub(crate) disk_wait: Option<Duration>,
 }
 
 pub(super) struct State {
@@ -43,6 +44,8 @@ pub(super) struct State {
     pub(super) ring_view: Arc<RingView>,
     /// See [`BlockStore::take_unscanned`]. Each copy has the `targets_version` under which it was accepted.
     pub(super) unscanned_copies: Vec<(BlockHandle, u64)>,
+    /// Whether a scan is running, which could miss a copy that returns from a drive to memory.
+    pub(super) is_scanning: bool,
 }
 
 impl State {
@@ -54,6 +57,36 @@ impl State {
                 && !block.partition.is_purged()
                 && !block.is_expired(name.max_age, now)
         })
+    }
+
+    /// Whether a get could return the block, from memory or from a healthy drive.
+    pub(super) fn has_copy(&self, name: &BlockName, now: Timestamp) -> bool {
+        self.find_block(name, now).is_some()
+            || self.index.disk().and_then(|disk| disk.probe(name, now)).is_some_and(|probe| probe.is_readable)
+    }
+
+    /// Like [`BlockStore::probe`], for a block that memory lacks. A lookup promises a hit, so it ignores a drive that is not
+    /// healthy. Other probes find the copy, which a host cache may still use, and a get then says that the drive has failed.
+    fn probe_disk(&self, name: &BlockName, purpose: Purpose, now: Timestamp) -> Option<FoundCopy> {
+        let disk = self.index.disk()?;
+        if purpose != Purpose::Recheck {
+            disk.lock().record_use(name.to_disk_name(), false);
+        }
+        let probe = disk.probe(name, now).filter(|probe| probe.is_readable || purpose != Purpose::Lookup)?;
+        let wait = disk.lock().estimate_read_wait(probe.drive_index, &name.namespace.tenant, 0, now);
+        let (info, popularity) =
+            (probe.info, if purpose == Purpose::Restore { POPULARITY_PER_USE } else { 0 });
+        let commit =
+            create_commit((info.commit_id, info.checksum, info.age_origin), popularity, name.max_age, now);
+        Some(FoundCopy { commit, disk_wait: Some(if probe.is_readable { wait } else { Duration::ZERO }) })
+    }
+
+    /// Tells the disk tier about a use of a block that is in memory, which may then get a record.
+    pub(super) fn record_memory_use(&self, name: &BlockName) {
+        if let Some(disk) = self.index.disk() {
+            disk.lock().record_use(name.to_disk_name(), true);
+            self.index.offer_to_disk(name.id, WriteCause::Reuse);
+        }
     }
 }
 
@@ -73,13 +106,14 @@ impl BlockStore {
     /// [`Self::set_ring`]. The arena's previous store holds its memory until it is closed.
     pub fn new(epoch: Epoch, context: StoreContext, purge_history: Arc<PurgeHistory>) -> Arc<Self> {
         let state = Mutex::new(State {
-            index: Index::new(),
+            index: Index::new(DiskLink::new(&context)),
             claims: ClaimTable::default(),
             has_purged_claims: false,
             is_closed: false,
             applied_purge: purge_history.get_last_position(),
             ring_view: Arc::default(),
             unscanned_copies: Vec::new(),
+            is_scanning: false,
         });
         let purge_history = RwLock::new(purge_history);
         Arc::new(Self { epoch, context, state, allocation_lock: RwLock::new(()), purge_history })
@@ -98,16 +132,16 @@ impl BlockStore {
         purpose: Purpose,
         now: Timestamp,
     ) -> Option<Commit> {
-        self.probe_name(&self.create_name(namespace, key), purpose, now)
+        self.probe_name(&self.create_name(namespace, key), purpose, now).map(|copy| copy.commit)
     }
 
     /// Like [`Self::probe`] for each key of `batch`. Its context keys count as no use.
-    pub fn probe_batch(
+    pub(crate) fn probe_batch(
         &self,
         batch: &Batch,
         purpose: Purpose,
         now: Timestamp,
-    ) -> impl Iterator<Item = Option<Commit>> {
+    ) -> impl Iterator<Item = Option<FoundCopy>> {
         let create_name = self.prepare_names(&batch.namespace);
         batch.keys.iter().enumerate().map(move |(index, key)| {
             let purpose = if index < batch.context_count as usize { Purpose::Recheck } else { purpose };
@@ -115,9 +149,9 @@ impl BlockStore {
         })
     }
 
-    fn probe_name(&self, name: &BlockName, purpose: Purpose, now: Timestamp) -> Option<Commit> {
+    fn probe_name(&self, name: &BlockName, purpose: Purpose, now: Timestamp) -> Option<FoundCopy> {
         let mut state = self.state.lock();
-        let block = state.find_block(name, now)?;
+        let Some(block) = state.find_block(name, now) else { return state.probe_disk(name, purpose, now) };
         if purpose == Purpose::Restore {
             block.record_restore(now);
         }
@@ -128,10 +162,13 @@ impl BlockStore {
             Purpose::Lookup => state.index.record_use(name.id, UseKind::Lookup),
             Purpose::Recheck => {}
         }
-        Some(commit)
+        if purpose != Purpose::Recheck {
+            state.record_memory_use(name);
+        }
+        Some(FoundCopy { commit, disk_wait: None })
     }
 
-    /// Returns the block, pinned until the `Arc` is dropped, and its commit. It records no use.
+    /// Returns the block if it is in memory, pinned until the `Arc` is dropped, and its commit. It records no use.
     pub fn get(
         &self,
         namespace: &Namespace,
@@ -181,7 +218,9 @@ impl BlockStore {
         let name = self.create_name(namespace, key);
         let state = self.state.lock();
         let block_origin = state.find_block(&name, now).map(|block| block.age_origin.load());
-        let origins = state.claims.iterate_age_origins(name.id).chain(block_origin);
+        let disk_origin =
+            state.index.disk().and_then(|disk| disk.find_entry(&name, now)).map(|info| info.age_origin);
+        let origins = state.claims.iterate_age_origins(name.id).chain(block_origin).chain(disk_origin);
         origins
             .filter(|origin| !origin.is_expired(name.max_age, now))
             .min()
@@ -197,7 +236,8 @@ impl BlockStore {
         let mut state = self.state.lock();
         let is_current = state.index.get(id).is_some_and(|current| Arc::ptr_eq(current, &block));
         if is_current {
-            state.index.remove(id);
+            // Its record may have been written after the change.
+            state.index.remove_copy(id);
             self.context.counters.corrupt_blocks.inc();
         }
         is_current
@@ -228,11 +268,7 @@ impl BlockStore {
         namespace: &'a Namespace,
     ) -> impl Fn(&'a BlockKey) -> BlockName<'a> + use<'a> {
         let (hasher, max_age) =
-            (self.context.create_hasher(namespace), self.context.get_max_age(&namespace.tenant));
-        move |key| {
-            let mut hasher = hasher.clone();
-            hasher.write(&key.0);
-            BlockName { id: hasher.finish(), namespace, key, max_age }
-        }
+            (self.context.create_id_hasher(namespace), self.context.get_max_age(&namespace.tenant));
+        move |key| BlockName { id: hasher.compute_id(key), namespace, key, max_age }
     }
 }

@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use kvfence_core::eviction::VersionId;
 use kvfence_core::identity::Namespace;
+use kvfence_core::time::Timestamp;
+use kvfence_disk::block::{IdHasher, TenantLimits};
+use kvfence_disk::shared_state::SharedState;
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 
@@ -36,6 +39,7 @@ pub struct StoreContext {
     pub arena: Arc<Arena>,
     /// The counters.
     pub counters: StoreCounters,
+    disk: Option<Arc<SharedState>>,
     policies: Arc<RwLock<Policies>>,
     hash_seed: u64,
 }
@@ -44,7 +48,29 @@ impl StoreContext {
     /// `hash_seed` is a secret random number, so that a client cannot choose keys with colliding block ids.
     pub fn new(arena: Arc<Arena>, policies: Policies, hash_seed: u64) -> Self {
         let (counters, policies) = (StoreCounters::default(), Arc::new(RwLock::new(policies)));
-        Self { arena, counters, policies, hash_seed }
+        Self { arena, counters, disk: None, policies, hash_seed }
+    }
+
+    /// Adds a disk tier. Both then use its seed, so that a block has one id.
+    #[must_use]
+    pub fn with_disk(self, disk: Arc<SharedState>) -> Self {
+        let hash_seed = disk.lock().get_config().seed;
+        Self { disk: Some(disk), hash_seed, ..self }
+    }
+
+    /// The disk tier. Its lock is acquired after the store's.
+    pub fn disk(&self) -> Option<&Arc<SharedState>> {
+        self.disk.as_ref()
+    }
+
+    /// Returns the most bytes that `tenant` may hold on the drives, if it has such a quota.
+    pub fn get_disk_quota(&self, tenant: &str) -> Option<u64> {
+        self.policies.read().disk_quotas.get_limit(tenant)
+    }
+
+    /// Returns the limits of the records of `tenant` at `now`.
+    pub(crate) fn get_disk_limits(&self, tenant: &str, now: Timestamp) -> TenantLimits {
+        TenantLimits::new(self.get_max_age(tenant), self.get_disk_quota(tenant), now)
     }
 
     /// Replaces the tenants' limits, also for committed blocks. Returns whether they changed.
@@ -74,14 +100,13 @@ impl StoreContext {
         VersionId { tenant, model_version }
     }
 
-    /// Returns a keyed hasher that has taken `prefix`.
-    pub(super) fn create_hasher(&self, prefix: impl Hash) -> DefaultHasher {
-        let mut hasher = DefaultHasher::new();
-        (self.hash_seed, prefix).hash(&mut hasher);
-        hasher
+    pub(super) fn create_id_hasher(&self, namespace: &Namespace) -> IdHasher {
+        IdHasher::new(self.hash_seed, namespace)
     }
 
     pub(super) fn compute_hash(&self, value: impl Hash) -> u64 {
-        self.create_hasher(value).finish()
+        let mut hasher = DefaultHasher::new();
+        (self.hash_seed, value).hash(&mut hasher);
+        hasher.finish()
     }
 }

@@ -8,11 +8,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
 use kvfence_core::time::Timestamp;
+use kvfence_disk::state::WriteCause;
 use serde::Serialize;
 
 use super::age::AgeOrigin;
-use super::block::CommittedBlock;
+use super::block::{BlockHandle, CommittedBlock};
 use super::context::StoreContext;
+use super::disk_link::DiskLink;
 use super::partition::{Partition, PartitionBlocks, PartitionId};
 use super::receipts::{CopyReceipt, ReceiptTable};
 use crate::arena::{Arena, Evacuation, SharedPage};
@@ -51,9 +53,12 @@ struct Tenant {
 pub(super) enum Insertion {
     Put(PutContext),
     Move(UseHistory),
+    /// The copy returns from a drive.
+    Read(PutContext),
 }
 
-/// Removal returns the blocks, so that the caller can release their memory outside its lock.
+/// Removal returns the blocks, so that the caller can release their memory outside its lock. Each change of a copy also
+/// goes to its entry in the disk tier.
 pub(super) struct Index {
     /// Includes purged and expired blocks until they are removed.
     blocks: HitDensityPolicy<Arc<CommittedBlock>>,
@@ -64,6 +69,9 @@ pub(super) struct Index {
     /// The tenants that hold memory.
     tenants: BTreeMap<Arc<str>, Tenant>,
     receipts: ReceiptTable,
+    disk: Option<DiskLink>,
+    /// The argument of the last [`Self::advance_timestamp`].
+    now: Timestamp,
     total: Usage,
     last_serial: u64,
     /// The number of insertions and changed placements.
@@ -71,8 +79,10 @@ pub(super) struct Index {
 }
 
 impl Index {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(disk: Option<DiskLink>) -> Self {
         Self {
+            disk,
+            now: Timestamp::ZERO,
             blocks: HitDensityPolicy::default(),
             partitions: BTreeMap::new(),
             purged_partitions: BTreeSet::new(),
@@ -88,6 +98,40 @@ impl Index {
     pub(super) fn issue_serial(&mut self) -> u64 {
         self.last_serial += 1;
         self.last_serial
+    }
+
+    pub(super) fn disk(&self) -> Option<&DiskLink> {
+        self.disk.as_ref()
+    }
+
+    pub(super) fn take_disk(&mut self) -> Option<DiskLink> {
+        self.disk.take()
+    }
+
+    /// Returns the placement of the copy with `id`, in memory or on a drive.
+    pub(super) fn get_placement(&self, id: BlockId) -> Option<Placement> {
+        self.get_handle(id).map(|handle| handle.placement)
+    }
+
+    /// Returns the handle of the copy with `id`, in memory or on a drive.
+    pub(super) fn get_handle(&self, id: BlockId) -> Option<BlockHandle> {
+        let find_on_disk = || self.disk()?.lock().find_block(id).map(BlockHandle::from);
+        self.get(id).map(|block| block.create_handle(id)).or_else(find_on_disk)
+    }
+
+    /// Offers the block with `id`, which is in memory, to the disk tier.
+    pub(super) fn offer_to_disk(&self, id: BlockId, cause: WriteCause) {
+        if let Some(disk) = &self.disk
+            && let Some((block, history)) = self.get(id).zip(self.blocks.get_history(id))
+        {
+            disk.offer_block(block, history.position, cause, self.now);
+        }
+    }
+
+    /// Removes the copy with `id` from memory and from the drives.
+    pub(super) fn remove_copy(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
+        self.disk().inspect(|disk| disk.update_entry(id, |state, name| _ = state.remove(name)));
+        self.remove(id)
     }
 
     pub(super) fn get_total_usage(&self) -> Usage {
@@ -116,6 +160,7 @@ impl Index {
     }
 
     pub(super) fn advance_timestamp(&mut self, now: Timestamp) {
+        self.now = now;
         self.blocks.advance_timestamp(now);
     }
 
@@ -161,6 +206,7 @@ impl Index {
         insertion: Insertion,
     ) -> Option<Arc<CommittedBlock>> {
         let displaced = self.remove(id);
+        self.disk().inspect(|disk| disk.pass_on_entry(id, &block, self.now));
         self.copy_serial += 1;
         let (partition, footprint) = (&block.partition, block.partition.footprint);
         self.update_usage(partition, |usage| {
@@ -171,18 +217,23 @@ impl Index {
         self.remove_reservation(partition);
         let (version, size_bytes, block) = (partition.version, footprint as u64, Arc::new(block));
         match insertion {
-            Insertion::Put(context) => {
+            Insertion::Put(context) | Insertion::Read(context) => {
                 self.blocks.insert_block(id, block, size_bytes, PutContext { version, ..context });
             }
             Insertion::Move(history) => {
                 self.blocks.insert_moved_block(id, block, size_bytes, version, history)
             }
         }
+        self.offer_to_disk(
+            id,
+            if matches!(insertion, Insertion::Move(_)) { WriteCause::Move } else { WriteCause::Commit },
+        );
         displaced
     }
 
     /// Makes the block with `id` at least as old as `age_origin` says.
     pub(super) fn raise_age(&mut self, id: BlockId, age_origin: AgeOrigin) {
+        self.disk().inspect(|disk| disk.update_entry(id, |state, name| state.raise_age(name, age_origin)));
         let Some(block) = self.get(id).filter(|block| age_origin < block.age_origin.load()) else { return };
         let previous_origin = block.age_origin.swap(age_origin);
         let by_age = &mut self.get_partition_blocks(block.partition.id).by_age;
@@ -193,6 +244,7 @@ impl Index {
     /// Gives the block with `id` another placement.
     pub(super) fn set_placement(&mut self, id: BlockId, placement: Placement) {
         self.get(id).inspect(|block| block.placement.store(placement));
+        self.disk().inspect(|disk| disk.update_entry(id, |state, name| state.set_placement(name, placement)));
         self.set_receipt(id, None);
         self.copy_serial += 1;
     }
@@ -211,8 +263,10 @@ impl Index {
         }
     }
 
+    /// Removes the block with `id` from memory. Its record stays.
     pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
         let block = self.blocks.remove_block(id)?;
+        self.disk().inspect(|disk| disk.lock().cancel_write(block.to_disk_name()));
         let partition = &block.partition;
         self.receipts.set(partition.version.tenant, id, None);
         let blocks = self.get_partition_blocks(partition.id);
@@ -234,8 +288,18 @@ impl Index {
         Some(block)
     }
 
-    /// Marks the matching partitions as purged and returns their number of blocks. It visits no block.
-    pub(super) fn purge(&mut self, tenant_name: &str, model_version: Option<&str>) -> usize {
+    /// Marks the matching copies as purged and returns their number. It visits no block.
+    pub(super) fn purge(&mut self, tenant: &str, model_version: Option<&str>) -> usize {
+        let disk_only_count = self.disk().map_or(0, |disk| {
+            let mut state = disk.lock();
+            let block_count = state.count_evicted_blocks(tenant, model_version);
+            state.purge(tenant, model_version);
+            block_count as usize
+        });
+        disk_only_count + self.purge_memory(tenant, model_version)
+    }
+
+    fn purge_memory(&mut self, tenant_name: &str, model_version: Option<&str>) -> usize {
         let Some(tenant) = self.tenants.get_mut(tenant_name) else { return 0 };
         let range = match model_version.map(Arc::<str>::from) {
             Some(name) => (Bound::Included((name.clone(), 0)), Bound::Included((name, usize::MAX))),

@@ -33,6 +33,7 @@ impl BlockStore {
 
     /// Ends the epoch: removes and erases all blocks, and refuses every later reservation and commit.
     pub fn close(&self) {
+        self.drop_disk_blocks();
         let mut state = self.state.lock();
         state.is_closed = true;
         for (tenant, _) in state.index.list_tenants() {

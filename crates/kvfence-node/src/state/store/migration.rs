@@ -5,25 +5,32 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::block_metadata::BlockMetadata;
-use kvfence_core::eviction::BlockId;
+use kvfence_core::eviction::{BlockId, UseHistory};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::location::Placement;
 use kvfence_core::message::Refusal;
+use kvfence_core::message::moves::OfferedBlock;
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
+use kvfence_disk::state::{ListedBlock, Offer};
 use parking_lot::MutexGuard;
 
 use super::age::AgeOrigin;
 use super::block::{BlockHandle, CommittedBlock};
 use super::block_store::{BlockStore, State};
+use super::disk_link::DiskLink;
 use super::put::NotReserved;
 use super::receipts::CopyReceipt;
 use super::reservation::{BlockSource, Reservation};
 use super::ring_view::{RingView, TargetCheck};
+use crate::arena::compute_footprint;
 
 /// The most blocks listed in one hold of the lock.
 pub(super) const MAX_LISTED_PER_LOCK: usize = 512;
+
+/// Moves to the disk wait while this fraction of the arena is unwritten, because an evicted block is not written.
+const MOVE_QUEUE_DIVISOR: usize = 8;
 
 /// What a scan under one [`RingView::targets_version`] may have missed, at one instant.
 pub(crate) struct Unscanned {
@@ -37,13 +44,14 @@ pub(crate) struct Unscanned {
 impl State {
     /// Records that the copy with `id` has been accepted by `check`, whose placement it has.
     pub(super) fn record_acceptance(&mut self, id: BlockId, check: TargetCheck) {
-        if !self.ring_view.is_final(check) {
-            let handle = self.index.get(id).expect("an accepted copy is in the index").create_handle(id);
+        if !self.ring_view.is_final(check)
+            && let Some(handle) = self.index.get_handle(id)
+        {
             self.unscanned_copies.push((handle, check.targets_version()));
         }
     }
 
-    /// Returns the copy that `handle` names, unless it is gone or has another placement.
+    /// Returns the block in memory that `handle` names, unless it is gone or has another placement.
     fn find_copy(&self, handle: BlockHandle) -> Option<&Arc<CommittedBlock>> {
         self.index.get(handle.id).filter(|block| block.create_handle(handle.id) == handle)
     }
@@ -79,9 +87,48 @@ impl BlockStore {
                 visit(block.namespace(), &block.key, block.placement.load());
             }
         }
+        if let Some(disk) = state.index.disk().map(DiskLink::lock) {
+            for block in disk.list_blocks(0..disk.count_slots()).filter(|block| block.is_evicted) {
+                visit(block.name.namespace, block.name.key, block.info.placement);
+            }
+        }
     }
 
-    /// Returns the results of `select` for all copies, most valuable first. It misses only copies that are committed
+    /// Returns the number of entries in the disk tier.
+    pub(crate) fn count_disk_entries(&self) -> usize {
+        self.context.disk().map_or(0, |disk| disk.lock().count_entries())
+    }
+
+    /// Runs `scan`, which calls [`Self::select_copies`] and then [`Self::select_disk_copies`]. A copy that leaves memory
+    /// meanwhile is in the second result, and one that returns to memory is in the next [`Self::take_unscanned`].
+    pub(crate) fn run_scan<T>(&self, scan: impl FnOnce() -> T) -> T {
+        self.state.lock().is_scanning = true;
+        let result = scan();
+        self.state.lock().is_scanning = false;
+        result
+    }
+
+    /// Like [`Self::select_copies`] for the copies that are only on a drive, most recently used first. They keep no receipts.
+    pub(crate) fn select_disk_copies<T>(&self, mut select: impl FnMut(BlockHandle) -> Option<T>) -> Vec<T> {
+        let (slot_count, mut selected) =
+            (self.context.disk().map_or(0, |disk| disk.lock().count_slots()), Vec::new());
+        for start in (0..slot_count).step_by(MAX_LISTED_PER_LOCK) {
+            let state = self.state.lock();
+            let Some(disk) = state.index.disk().map(DiskLink::lock) else { break };
+            let blocks =
+                disk.list_blocks(start..start + MAX_LISTED_PER_LOCK).filter(|block| block.is_evicted);
+            let batch: Vec<_> = blocks
+                .map(|block| ((block.idle_segment_count, block.info.position), BlockHandle::from(block)))
+                .collect();
+            drop(disk);
+            MutexGuard::unlock_fair(state);
+            selected.extend(batch.into_iter().filter_map(|(order, handle)| Some((order, select(handle)?))));
+        }
+        selected.sort_by_key(|&(order, _)| order);
+        selected.into_iter().map(|(_, value)| value).collect()
+    }
+
+    /// Returns the results of `select` for all copies in memory, most valuable first. It misses only copies that are committed
     /// during the call. `select` runs outside the lock, and may see a copy twice.
     pub(crate) fn select_copies<T>(
         &self,
@@ -122,14 +169,12 @@ impl BlockStore {
         Unscanned { copies: copies.map(|(handle, _)| handle).collect(), older_reservations }
     }
 
-    /// Returns the block, pinned, and its metadata at `now`, if that copy is still readable. It records no use.
-    pub(crate) fn export_block(
-        &self,
-        handle: BlockHandle,
-        now: Timestamp,
-    ) -> Option<(Arc<CommittedBlock>, BlockMetadata)> {
+    /// Describes the copy at `now`, if it still exists and is neither purged nor expired. It records no use.
+    pub(crate) fn export_block(&self, handle: BlockHandle, now: Timestamp) -> Option<OfferedBlock> {
         let state = self.state.lock();
-        let block = state.find_copy(handle)?;
+        let Some(block) = state.find_copy(handle) else {
+            return self.export_disk_block(state.index.disk()?, handle, now);
+        };
         state.find_block(&self.create_name(block.namespace(), &block.key), now)?;
         let metadata = BlockMetadata {
             placement: handle.placement,
@@ -138,7 +183,31 @@ impl BlockStore {
             first_child: block.first_child.load().to_moved(),
             history: state.index.get_policy().get_history(handle.id)?,
         };
-        Some((block.clone(), metadata))
+        let (namespace, key, commit_id) = (block.namespace().clone(), block.key, handle.commit_id);
+        Some(OfferedBlock { namespace, key, commit_id, metadata, is_on_disk: false })
+    }
+
+    fn export_disk_block(
+        &self,
+        disk: &DiskLink,
+        handle: BlockHandle,
+        now: Timestamp,
+    ) -> Option<OfferedBlock> {
+        let disk = disk.lock();
+        let ListedBlock { name, info, .. } =
+            disk.find_block(handle.id).filter(|&block| BlockHandle::from(block) == handle)?;
+        if info.age_origin.is_expired(self.context.get_max_age(&name.namespace.tenant), now) {
+            return None;
+        }
+        let metadata = BlockMetadata {
+            placement: handle.placement,
+            age: info.age_origin.compute_age(now),
+            popularity: 0,
+            first_child: info.first_child.to_moved(),
+            history: create_new_history(info.position),
+        };
+        let (namespace, key) = (name.namespace.clone(), *name.key);
+        Some(OfferedBlock { namespace, key, commit_id: handle.commit_id, metadata, is_on_disk: true })
     }
 
     /// Replaces the copy's receipt. A receipt from other targets than the store's has no effect, because this node may
@@ -156,7 +225,7 @@ impl BlockStore {
     /// Makes the copy at least `age` old at `time`.
     pub(crate) fn raise_age(&self, handle: BlockHandle, age: Duration, time: Timestamp) {
         let mut state = self.state.lock();
-        if state.index.get(handle.id).is_some_and(|block| block.commit_id == handle.commit_id) {
+        if state.index.get_handle(handle.id).is_some_and(|held| held.commit_id == handle.commit_id) {
             state.index.raise_age(handle.id, AgeOrigin::new(age, time));
         }
     }
@@ -165,19 +234,22 @@ impl BlockStore {
     /// the node can confirm the copy again.
     pub(crate) fn remove_excluded_copy(&self, handle: BlockHandle) {
         let mut state = self.state.lock();
-        let is_excluded =
-            state.find_copy(handle).is_some() && state.ring_view.excludes_copy(handle.placement);
-        let block = is_excluded.then(|| state.index.remove(handle.id));
+        let is_excluded = state.index.get_handle(handle.id) == Some(handle)
+            && state.ring_view.excludes_copy(handle.placement);
+        let block = is_excluded.then(|| state.index.remove_copy(handle.id));
         drop((state, block));
     }
 
     /// Reserves a block of the validated `namespace` that another node has exported with `metadata`, no earlier
     /// than `exported_after` on this node's clock. It is refused if it would evict a more valuable block, or
     /// has expired. A copy that is present takes the placement of `metadata`, and the higher age of the two.
+    ///
+    /// A block that this node's disk will take may evict any other. One from the sender's disk is `InProgress` until the
+    /// write budget has room for it. Without a usable disk, such a block gets only free memory.
     pub(crate) fn reserve_moved(
         self: &Arc<Self>,
         (namespace, key): (&Namespace, &BlockKey),
-        metadata: BlockMetadata,
+        (metadata, is_on_disk): (BlockMetadata, bool),
         exported_after: Timestamp,
         now: Timestamp,
     ) -> Result<Reservation, NotReserved> {
@@ -187,6 +259,39 @@ impl BlockStore {
         if age_origin.is_expired(name.max_age, now) {
             return Err(NotReserved::Refused(Refusal::UnknownReservation));
         }
-        self.reserve_block(&name, check, BlockSource::Node(metadata), age_origin, now)
+        let reserve = |source| self.reserve_block(&name, check, source, age_origin, now);
+        let for_memory = BlockSource::Node(metadata);
+        // An idle block would be the next victim, and leave memory before its write.
+        let for_disk = BlockSource::NodeToDisk(BlockMetadata {
+            history: create_new_history(metadata.history.position),
+            ..metadata
+        });
+        let (arena, disk_offer) =
+            (&self.context.arena, self.predict_move(namespace, metadata.placement, now));
+        match disk_offer {
+            Offer::Queued if is_on_disk => reserve(for_disk),
+            Offer::Queued => match reserve(for_memory) {
+                Err(NotReserved::Refused(_)) => reserve(for_disk),
+                result => result,
+            },
+            _ if !is_on_disk || self.state.lock().has_copy(&name, now) => reserve(for_memory),
+            Offer::OverBudget => Err(NotReserved::InProgress),
+            _ if arena.free_bytes() >= compute_footprint(namespace.block_bytes) => reserve(for_memory),
+            _ => Err(NotReserved::Refused(Refusal::OutOfMemory)),
+        }
     }
+
+    fn predict_move(&self, namespace: &Namespace, placement: Placement, now: Timestamp) -> Offer {
+        let Some(disk) = self.context.disk() else { return Offer::Unavailable };
+        let limits = self.context.get_disk_limits(&namespace.tenant, now);
+        let max_queued_bytes = (self.context.arena.capacity_bytes() / MOVE_QUEUE_DIVISOR) as u64;
+        disk.lock().predict_move(namespace, placement, limits, max_queued_bytes, now)
+    }
+}
+
+/// Returns the history of a block at `position` that has just been stored.
+fn create_new_history(position: u32) -> UseHistory {
+    let mut history = UseHistory::default();
+    history.position = position;
+    history
 }

@@ -24,6 +24,8 @@ impl<T: Copy> TenantLimits<T> {
 pub struct Policies {
     /// The most arena bytes that a tenant holds.
     pub quotas: TenantLimits<u64>,
+    /// The most bytes that a tenant's records occupy on the drives.
+    pub disk_quotas: TenantLimits<u64>,
     /// The time after its put at which a block is no longer readable.
     pub max_ages: TenantLimits<Duration>,
 }
@@ -34,6 +36,8 @@ impl Policies {
         tracing::info!(
             default_quota_bytes = self.quotas.default,
             quota_bytes = ?self.quotas.tenants,
+            default_disk_quota_bytes = self.disk_quotas.default,
+            disk_quota_bytes = ?self.disk_quotas.tenants,
             default_max_age = self.max_ages.default.map(tracing::field::debug),
             max_ages = ?self.max_ages.tenants,
             "these quotas and maximum ages are in effect"

@@ -12,7 +12,8 @@ use kvfence_core::message::{Refusal, ReserveRequest};
 use kvfence_core::time::Timestamp;
 
 use super::age::AgeOrigin;
-use super::block_store::{BlockName, BlockStore, State};
+use super::block::BlockName;
+use super::block_store::{BlockStore, State};
 use super::claims::{PutHandle, abort_put};
 use super::reservation::{BlockSource, ClaimGuard, OpenPut, PutSlot, Reservation};
 use super::ring_view::TargetCheck;
@@ -71,7 +72,7 @@ impl BlockStore {
             let mut state = self.state.lock();
             check = state.ring_view.renew_check(check)?;
             state.index.advance_timestamp(now);
-            let is_present = state.find_block(&name, now).is_some();
+            let is_present = state.has_copy(&name, now);
             if let Some(parent) = parent.as_ref().filter(|_| refusal.is_none()) {
                 let is_held = is_present || state.claims.get_first_child(name.id).is_some();
                 if !state.try_accept(parent, LaterKey { key, is_held, is_context }, now) && may_split {
@@ -80,6 +81,7 @@ impl BlockStore {
             }
             if is_present && !is_context {
                 state.confirm_duplicate(name.id, check, &source, None);
+                state.record_duplicate_put(&name, now);
             }
             drop(state);
             run.accepted_count += 1;
@@ -174,7 +176,9 @@ impl BlockStore {
         let quota = self.context.get_quota(tenant);
         let exceeds_quota = |byte_count: usize| quota.is_some_and(|quota| byte_count as u64 > quota);
         let create_limit_error = match source {
-            BlockSource::Node(_) if footprint <= reserved_limit_bytes && !exceeds_quota(footprint) => {
+            BlockSource::Node(_) | BlockSource::NodeToDisk(_)
+                if footprint <= reserved_limit_bytes && !exceeds_quota(footprint) =>
+            {
                 NotReserved::LimitReached
             }
             _ => NotReserved::Refused,
@@ -184,7 +188,7 @@ impl BlockStore {
         let mut victims = Vec::new();
         let mut state = self.state.lock();
         let check = state.ring_view.renew_check(check).ok_or(NotReserved::NotTarget)?;
-        if state.find_block(name, now).is_some() {
+        if state.has_copy(name, now) {
             state.confirm_duplicate(name.id, check, source, Some(age_origin));
             return Err(NotReserved::AlreadyPresent);
         }
@@ -228,14 +232,23 @@ impl BlockStore {
 impl State {
     /// Applies the first-child rule. A committed parent's record has precedence over that of its claims.
     fn try_accept(&mut self, parent: &BlockName, key: LaterKey, now: Timestamp) -> bool {
-        match self.find_block(parent, now) {
-            Some(block) => {
-                let mut first_child = block.first_child.load();
-                let is_accepted = key.try_accept(Some(&mut first_child));
-                block.first_child.store(first_child);
-                is_accepted
-            }
-            None => key.try_accept(self.claims.get_first_child(parent.id)),
+        let (block, disk) = (self.find_block(parent, now), self.index.disk());
+        let find_on_disk = || Some(disk?.find_entry(parent, now)?.first_child);
+        let Some(mut first_child) = block.map(|block| block.first_child.load()).or_else(find_on_disk) else {
+            return key.try_accept(self.claims.get_first_child(parent.id));
+        };
+        let is_accepted = key.try_accept(Some(&mut first_child));
+        block.inspect(|block| block.first_child.store(first_child));
+        disk.inspect(|disk| disk.lock().set_first_child(parent.to_disk_name(), first_child));
+        is_accepted
+    }
+
+    /// Tells the disk tier that a writer has named a present block.
+    fn record_duplicate_put(&self, name: &BlockName, now: Timestamp) {
+        match self.index.disk() {
+            Some(_) if self.find_block(name, now).is_some() => self.record_memory_use(name),
+            Some(disk) => disk.lock().record_use(name.to_disk_name(), false),
+            None => {}
         }
     }
 }

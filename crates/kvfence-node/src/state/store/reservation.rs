@@ -28,13 +28,15 @@ use crate::arena::Allocation;
 pub(super) enum BlockSource {
     Writer(PutContext),
     Node(BlockMetadata),
+    /// A moved block that passes through memory to this node's disk, and so may evict any block.
+    NodeToDisk(BlockMetadata),
 }
 
 impl BlockSource {
     /// Returns the history of a moved block, which evicts no block that is more valuable.
     pub(super) fn get_history(&self) -> Option<UseHistory> {
         match self {
-            Self::Writer(_) => None,
+            Self::Writer(_) | Self::NodeToDisk(_) => None,
             Self::Node(metadata) => Some(metadata.history),
         }
     }
@@ -220,7 +222,9 @@ impl BlockStore {
                 BlockMetadata::default(),
                 Insertion::Put(PutContext { reserved_at: Some(claim.reserved_at), ..context }),
             ),
-            BlockSource::Node(metadata) => (metadata, Insertion::Move(metadata.history)),
+            BlockSource::Node(metadata) | BlockSource::NodeToDisk(metadata) => {
+                (metadata, Insertion::Move(metadata.history))
+            }
         };
         let block = CommittedBlock {
             partition: claim.partition.clone(),
@@ -252,7 +256,8 @@ impl State {
         source: &BlockSource,
         age_origin: Option<AgeOrigin>,
     ) {
-        let held_placement = self.index.get(id).expect("the block is present").placement.load();
+        // The disk tier evicts without the store's lock.
+        let Some(held_placement) = self.index.get_placement(id) else { return };
         let is_writer = matches!(source, BlockSource::Writer(_));
         if is_writer {
             self.index.record_use(id, UseKind::DuplicatePut);

@@ -366,7 +366,8 @@ impl Cluster {
                     .collect()
             }
             Request::Probe { batch, purpose } => {
-                let commits = store.probe_batch(&batch, purpose, self.now).collect();
+                let commits =
+                    store.probe_batch(&batch, purpose, self.now).map(|copy| Some(copy?.commit)).collect();
                 vec![(
                     Reply::Probed {
                         grant,

@@ -11,9 +11,10 @@ fn move_block(
     handle: BlockHandle,
     (source_now, target_now): (Timestamp, Timestamp),
 ) -> Result<(), NotReserved> {
-    let (block, metadata) = source.export_block(handle, source_now).unwrap();
+    let offered = source.export_block(handle, source_now).unwrap();
+    let (block, _) = source.get(&offered.namespace, &offered.key, source_now).unwrap();
     let name = (block.namespace(), block.key());
-    let mut reservation = target.reserve_moved(name, metadata, target_now, target_now)?;
+    let mut reservation = target.reserve_moved(name, (offered.metadata, false), target_now, target_now)?;
     block.memory().iter_slices().for_each(|slice| reservation.write(slice));
     assert_eq!(reservation.commit(block.checksum(), target_now), CommitOutcome::Committed);
     Ok(())
@@ -21,7 +22,7 @@ fn move_block(
 
 fn list_keys(store: &BlockStore) -> Vec<BlockKey> {
     let handles = list_copies(store).into_iter();
-    handles.map(|handle| *store.export_block(handle, START).unwrap().0.key()).collect()
+    handles.map(|handle| store.export_block(handle, START).unwrap().key).collect()
 }
 
 #[test]
@@ -38,7 +39,7 @@ fn a_block_keeps_its_placement_position_first_child_and_history_through_a_move()
     let handles = list_run_copies(&source, 1);
     let export_all = |store: &BlockStore, handles: &[BlockHandle]| {
         let blocks = handles.iter().map(|&handle| store.export_block(handle, START).unwrap());
-        let mut blocks: Vec<_> = blocks.map(|(block, metadata)| (*block.key(), metadata)).collect();
+        let mut blocks: Vec<_> = blocks.map(|block| (block.key, block.metadata)).collect();
         blocks.sort_by_key(|(_, metadata)| metadata.history.position);
         blocks
     };
@@ -73,7 +74,7 @@ fn a_moved_block_accepts_its_first_child_only_if_that_has_moved_too() {
             write_and_commit(result.unwrap(), &namespace, number);
         }
         for handle in list_copies(&source) {
-            let key = *source.export_block(handle, START).unwrap().0.key();
+            let key = source.export_block(handle, START).unwrap().key;
             if (1..=moved_count).any(|number| key == create_key(number)) {
                 move_block((&source, &target), handle, (START, START)).unwrap();
             }

@@ -1,21 +1,24 @@
 //! The state's lock, and the wake-up of the threads that wait for work.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::block::TenantLimits;
 use crate::state::DiskState;
 
 #[derive(Default)]
-pub(super) struct DriveSignals {
-    pub(super) read_work: Condvar,
-    pub(super) write_work: Condvar,
+pub(crate) struct DriveSignals {
+    pub(crate) read_work: Condvar,
+    pub(crate) write_work: Condvar,
 }
 
-pub(super) struct SharedState {
+/// A [`DiskState`] with its lock. It starts no thread, so a simulation can use it too.
+pub struct SharedState {
     state: Mutex<DiskState>,
-    pub(super) signals: Vec<DriveSignals>,
+    pub(crate) signals: Vec<DriveSignals>,
     /// Changes only under the lock.
     is_closed: AtomicBool,
 }
@@ -26,18 +29,30 @@ pub struct StateGuard<'a> {
     signals: &'a [DriveSignals],
 }
 
-impl SharedState {
-    pub(super) fn new(state: DiskState) -> Self {
+impl From<DiskState> for Arc<SharedState> {
+    fn from(state: DiskState) -> Self {
         let signals = state.get_config().drives.iter().map(|_| DriveSignals::default()).collect();
-        Self { state: Mutex::new(state), signals, is_closed: false.into() }
+        Arc::new(SharedState { state: Mutex::new(state), signals, is_closed: false.into() })
     }
+}
 
-    pub(super) fn lock(&self) -> StateGuard<'_> {
+impl SharedState {
+    /// Locks the state. Its holders do no I/O.
+    pub fn lock(&self) -> StateGuard<'_> {
         StateGuard { state: self.state.lock(), signals: &self.signals }
     }
 
+    /// Runs one pass of [`DiskState::run_maintenance`], and lets other threads run between its steps. `get_limits` runs
+    /// under this lock, so it must not take the store's.
+    pub fn run_maintenance(&self, get_limits: impl Fn(&str) -> TenantLimits) {
+        let mut state = self.lock();
+        while !state.run_maintenance(&get_limits) {
+            state.yield_lock();
+        }
+    }
+
     /// Calls `poll` after each wake-up by `signal`, until it returns a value or the tier is closed.
-    pub(super) fn wait_for_work<T>(
+    pub(crate) fn wait_for_work<T>(
         &self,
         signal: &Condvar,
         mut poll: impl FnMut(&mut DiskState) -> Option<T>,
@@ -53,7 +68,7 @@ impl SharedState {
     }
 
     /// Overwrites every key, and ends each thread at its next wait.
-    pub(super) fn close(&self) {
+    pub(crate) fn close(&self) {
         let mut guard = self.lock();
         guard.close();
         self.is_closed.store(true, Ordering::Relaxed);
@@ -66,7 +81,7 @@ impl SharedState {
 
 impl StateGuard<'_> {
     /// Lets the threads that wait for the lock run, between the steps of a long task.
-    pub(super) fn yield_lock(&mut self) {
+    pub(crate) fn yield_lock(&mut self) {
         MutexGuard::bump(&mut self.state);
     }
 }

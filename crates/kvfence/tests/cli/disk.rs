@@ -1,0 +1,185 @@
+//! Nodes with real disk files.
+
+use std::fs::OpenOptions;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use kvfence_client::{Client, ClientConfig, Identity, KeyChain, Reason};
+use kvfence_local::{ClusterConfig, LocalCluster};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::*;
+
+const MIB: u64 = 1 << 20;
+const CHAIN_BLOCKS: usize = 8;
+/// Not a multiple of a sector.
+const LARGE_BLOCK_BYTES: usize = (256 << 10) - 100;
+/// Twice the memory of a node.
+const CHAIN_COUNT: u32 = 16;
+
+/// `/tmp` may lack `O_DIRECT`.
+fn create_directory() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+struct Fixture {
+    cluster: LocalCluster,
+    client: Client,
+    directory: TempDir,
+}
+
+fn create_chain(tenant: &str, number: u32) -> (KeyChain, Vec<u8>) {
+    let identity = Identity::builder(tenant, "v1", "layout").block_bytes(LARGE_BLOCK_BYTES).build().unwrap();
+    let pattern = format!("plaintext of chain {number};").into_bytes();
+    let mut content = pattern.repeat(CHAIN_BLOCKS * LARGE_BLOCK_BYTES / pattern.len() + 1);
+    content.truncate(CHAIN_BLOCKS * LARGE_BLOCK_BYTES);
+    (identity.derive_keys(&[number; CHAIN_BLOCKS * 256]).unwrap(), content)
+}
+
+impl Fixture {
+    fn start(node_count: usize, flags: &str) -> Self {
+        let directory = create_directory();
+        let config = create_cluster_config(node_count, &format!("--disk-write-limit=1GB/s {flags}"));
+        let config = ClusterConfig {
+            memory_bytes: 16 * MIB,
+            disk: Some((directory.path().into(), 128 * MIB)),
+            ..config
+        };
+        let cluster = LocalCluster::start(config).unwrap();
+        let client = create_client(ClientConfig {
+            host_cache_bytes: Some(0),
+            ..ClientConfig::new(cluster.get_seeds())
+        });
+        Self { cluster, client, directory }
+    }
+
+    fn get_disk_path(&self) -> PathBuf {
+        self.directory.path().join("cache-0.disk")
+    }
+
+    fn list_statuses(&self) -> Vec<Value> {
+        fetch_members(&self.cluster.get_seeds()).iter().map(|member| member["status"].clone()).collect()
+    }
+
+    fn sum_field(&self, pointer: &str) -> u64 {
+        self.list_statuses().iter().filter_map(|status| status.pointer(pointer)?.as_u64()).sum()
+    }
+
+    /// Waits for the writes after each chain, because a block that leaves memory before its write is lost.
+    fn store_chains(&self, tenant: &str, numbers: std::ops::Range<u32>) {
+        let mut written_bytes = self.sum_field("/disk/written_bytes");
+        for number in numbers {
+            let (keys, content) = create_chain(tenant, number);
+            assert_eq!(self.client.store(&keys, &content, TIMEOUT).unwrap().prefix_blocks, CHAIN_BLOCKS);
+            written_bytes += content.len() as u64;
+            wait_until("the chain is written", || self.sum_field("/disk/written_bytes") >= written_bytes);
+        }
+    }
+
+    /// Checks the bytes of each hit, and returns the reasons of all blocks.
+    fn restore_chains(&self, tenant: &str) -> Vec<Reason> {
+        let restore_chain = |number| {
+            let (keys, content) = create_chain(tenant, number);
+            let mut buffer = vec![0; content.len()];
+            let outcome = self.client.restore(&keys, &mut buffer, TIMEOUT).unwrap();
+            let hit_bytes = outcome.prefix_blocks * LARGE_BLOCK_BYTES;
+            assert!(buffer[..hit_bytes] == content[..hit_bytes], "chain {number} has wrong bytes");
+            outcome.blocks.into_iter().map(|block| block.reason)
+        };
+        (0..CHAIN_COUNT).flat_map(restore_chain).collect()
+    }
+
+    fn count_hits(&self, tenant: &str) -> usize {
+        self.restore_chains(tenant).into_iter().filter(|&reason| reason == Reason::Ok).count()
+    }
+}
+
+const BLOCK_COUNT: usize = CHAIN_COUNT as usize * CHAIN_BLOCKS;
+
+#[test]
+fn t9_evicted_blocks_are_hits_and_are_written_once_without_plaintext() {
+    let fixture = Fixture::start(1, "");
+    fixture.store_chains("acme", 0..CHAIN_COUNT);
+    let written_bytes = fixture.sum_field("/disk/written_bytes");
+    for _ in 0..10 {
+        assert_eq!(fixture.count_hits("acme"), BLOCK_COUNT);
+    }
+    for (keys, content) in (0..CHAIN_COUNT).map(|number| create_chain("acme", number)) {
+        assert_eq!(fixture.client.lookup(&keys, TIMEOUT).prefix_blocks, CHAIN_BLOCKS);
+        let outcome = fixture.client.store(&keys, &content, TIMEOUT).unwrap();
+        assert!(outcome.blocks.iter().all(|block| block.reason == Reason::AlreadyPresent));
+    }
+    assert_eq!(fixture.sum_field("/disk/written_bytes"), written_bytes);
+    assert!(fixture.sum_field("/disk/read_bytes") >= 5 * written_bytes);
+    let file = std::fs::read(fixture.get_disk_path()).unwrap();
+    assert!(file.len() as u64 <= 128 * MIB && !file.windows(9).any(|bytes| bytes == b"plaintext"));
+}
+
+#[test]
+fn purge_covers_the_disk_and_counts_each_copy_once() {
+    let fixture = Fixture::start(1, "");
+    fixture.store_chains("other", 0..CHAIN_COUNT);
+    fixture.store_chains("acme", 0..CHAIN_COUNT);
+    expect_success(&mut create_command(&format!(
+        "purge --tenant acme --seeds {}",
+        fixture.cluster.get_seeds()[0]
+    )));
+    assert_eq!(fixture.sum_field("/counters/purged_blocks"), BLOCK_COUNT as u64);
+    assert_eq!([fixture.count_hits("acme"), fixture.count_hits("other")], [0, BLOCK_COUNT]);
+}
+
+#[test]
+fn t7_damaged_file_gives_disk_failed_and_new_stores_succeed() {
+    let fixture = Fixture::start(1, "");
+    fixture.store_chains("acme", 0..CHAIN_COUNT);
+    let file = OpenOptions::new().write(true).open(fixture.get_disk_path()).unwrap();
+    file.write_all_at(&vec![1; 20 << 20], 0).unwrap();
+    file.set_len(20 * MIB).unwrap();
+    let reasons = fixture.restore_chains("acme");
+    assert!(reasons.contains(&Reason::DiskFailed), "{reasons:?}");
+    assert!(fixture.sum_field("/counters/disk_failed_gets") > 0);
+    for (keys, content) in (0..CHAIN_COUNT).map(|number| create_chain("acme", number)) {
+        assert_eq!(fixture.client.store(&keys, &content, TIMEOUT).unwrap().prefix_blocks, CHAIN_BLOCKS);
+    }
+    assert!(fixture.count_hits("acme") > 0);
+}
+
+#[test]
+fn drain_moves_the_blocks_on_disk() {
+    let mut fixture = Fixture::start(2, "");
+    fixture.store_chains("acme", 0..CHAIN_COUNT);
+    fixture.store_chains("other", 0..CHAIN_COUNT);
+    let mut node = fixture.cluster.nodes.remove(0);
+    node.process.request_termination().unwrap();
+    wait_until("the node has exited", || node.process.get_exit_status().unwrap().is_some());
+    assert_eq!([fixture.count_hits("acme"), fixture.count_hits("other")], [BLOCK_COUNT; 2]);
+}
+
+#[test]
+fn bad_disk_flags_are_named() {
+    let directory = create_directory();
+    let (path, foreign_path) = (
+        directory.path().join("disk").display().to_string(),
+        write_file(directory.path(), "data", "valuable"),
+    );
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    for (flags, expected_cause) in [
+        (format!("--disk {path}"), "expected a path, ':' and a size"),
+        (format!("--disk {path}:1MiB"), "expected at least 64"),
+        (format!("--disk {path}/missing/file:64MiB"), "cannot open the disk file"),
+        (format!("--disk {path}:64MiB --disk {path}:64MiB"), "is given twice"),
+        (format!("--disk {foreign_path}:64MiB"), "is not a kvfence disk file"),
+        (format!("--disk {path}:64MiB --disk-index-memory 1KiB"), "--disk-index-memory"),
+        (format!("--disk {path}:64MiB --disk-write-limit 800"), "expected a rate"),
+        ("--disk-write-limit 1GB/s".into(), "needs --disk"),
+        ("--tenant-disk-quota a=1GB,a=2GB".into(), "twice"),
+    ] {
+        let arguments = format!(
+            "node --name a --memory 16MiB --listen 127.0.0.1:0 --membership embedded://{address} {flags}"
+        );
+        expect_error(&mut create_command(&arguments), expected_cause);
+    }
+    assert_eq!(std::fs::read_to_string(foreign_path).unwrap(), "valuable");
+}
