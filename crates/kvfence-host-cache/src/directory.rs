@@ -9,14 +9,15 @@ use std::thread::Thread;
 use kvfence_core::identity::Namespace;
 use kvfence_net::sync::{Mutex, RwLock};
 
+use crate::descriptor::SlotFormat;
 use crate::policy::Policy;
 use crate::settings::Settings;
 use crate::table::Table;
 
-/// The attached files by cluster name and namespace.
-pub(crate) type TableMap = HashMap<String, HashMap<Namespace, Arc<Table>>>;
+/// The attached files by cluster name and slot format.
+pub(crate) type TableMap = HashMap<String, HashMap<SlotFormat, Arc<Table>>>;
 
-/// The largest number of namespaces in a directory.
+/// The largest number of files in a directory.
 pub(crate) const MAX_FILE_COUNT: usize = 1024;
 
 /// The state of a cache directory, at most one sweep old. It covers all of the user's clients there.
@@ -28,7 +29,7 @@ pub struct Status {
     pub capacity_bytes: u64,
     /// The memory of the files, including free slots and indexes.
     pub allocated_bytes: u64,
-    /// The number of files, one for each namespace.
+    /// The number of files, usually one for each cluster and block size.
     pub file_count: usize,
     /// The number of complete copies.
     pub block_count: u64,
@@ -42,7 +43,7 @@ pub(crate) struct Directory {
     pub(crate) settings: Settings,
     pub(crate) tables: RwLock<TableMap>,
     /// The files that clients need, each with the number of insertions that found it missing.
-    pub(crate) requested_files: Mutex<HashMap<(String, Namespace), usize>>,
+    pub(crate) requested_files: Mutex<HashMap<(String, SlotFormat), usize>>,
     pub(crate) status: Mutex<Status>,
     pub(crate) policy: Mutex<Policy>,
     process_id: u32,
@@ -67,8 +68,8 @@ impl Directory {
         self.process_id != process::id()
     }
 
-    pub(crate) fn find_table(&self, cluster_name: &str, namespace: &Namespace) -> Option<Arc<Table>> {
-        let table = self.tables.read().get(cluster_name)?.get(namespace)?.clone();
+    pub(crate) fn find_table(&self, cluster_name: &str, format: SlotFormat) -> Option<Arc<Table>> {
+        let table = self.tables.read().get(cluster_name)?.get(&format)?.clone();
         if !table.is_used_locally.load(Relaxed) && !table.is_used_locally.swap(true, Relaxed) {
             table.file.keep_open();
         }
@@ -78,7 +79,7 @@ impl Directory {
     pub(crate) fn request_file(&self, cluster_name: &str, namespace: &Namespace) {
         let mut requests = self.requested_files.lock();
         if requests.len() < MAX_FILE_COUNT && namespace.validate().is_ok() {
-            *requests.entry((cluster_name.to_owned(), namespace.clone())).or_default() += 1;
+            *requests.entry((cluster_name.to_owned(), SlotFormat::new(namespace))).or_default() += 1;
             self.wake_maintenance();
         }
     }

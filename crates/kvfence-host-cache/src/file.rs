@@ -6,36 +6,37 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use kvfence_core::identity::Namespace;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{has_expired, read_time_ms};
+use crate::descriptor::SlotFormat;
 use crate::layout::{Counter, HEADER_BYTES, Layout};
 use crate::pages::free_file;
 use crate::settings::{MAX_CAPACITY_BYTES, get_default_directory, get_user_id};
 
 /// Changes with the layout. Clients of format 2 take a name with their prefix and the extension `new` for a
-/// temporary file. So they count it against their capacity, and remove it 10 s after its last sweep.
-const FILE_SUFFIX: &str = ".v3.new";
+/// temporary file. So they count it against their capacity, and remove it 10 s after its last sweep. Clients of
+/// format 3 count it as a file of another format.
+const FILE_SUFFIX: &str = ".v4.new";
 const TEMPORARY_SUFFIX: &str = ".new";
 /// A file of another format is abandoned after this time without a sweep.
 const FOREIGN_FILE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The immutable start of a cache file, which holds copies of one namespace.
+/// The immutable start of a cache file, which holds copies of all namespaces with one slot format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub(crate) cluster_name: String,
-    pub(crate) namespace: Namespace,
+    pub(crate) format: SlotFormat,
     pub(crate) capacity_bytes: u64,
 }
 
 impl Header {
     pub(crate) fn compute_layout(&self) -> io::Result<Layout> {
-        Layout::compute(self.namespace.block_bytes, self.capacity_bytes)
+        Layout::compute(self.format, self.capacity_bytes)
     }
 
     pub(crate) fn get_file_name(&self) -> String {
-        let identity = postcard::to_stdvec(&(&self.cluster_name, &self.namespace)).unwrap_or_default();
+        let identity = postcard::to_stdvec(&(&self.cluster_name, &self.format)).unwrap_or_default();
         format!("{}{}{FILE_SUFFIX}", get_file_prefix(), &blake3::hash(&identity).to_hex()[..32])
     }
 
@@ -48,13 +49,13 @@ impl Header {
         Ok(bytes)
     }
 
-    /// Returns `None` if the file at `path` is damaged or has the name of another namespace.
+    /// Returns `None` if the file at `path` is damaged or has the name of another cluster or slot format.
     pub(crate) fn read(file: &File, path: &Path) -> Option<Self> {
         let mut bytes = [0; HEADER_BYTES];
         file.read_exact_at(&mut bytes, 0).ok()?;
         let header: Self = postcard::from_bytes(&bytes).ok()?;
         let is_valid = header.encode().ok()? == bytes
-            && header.namespace.validate().is_ok()
+            && header.format.is_valid()
             && header.capacity_bytes <= MAX_CAPACITY_BYTES
             && path.ends_with(header.get_file_name());
         is_valid.then_some(header)

@@ -1,14 +1,16 @@
 //! A copy that is being written.
 
+use std::hash::Hasher;
 use std::sync::Arc;
 
+use kvfence_core::identity::Namespace;
+use twox_hash::XxHash3_64;
+
 use crate::clock::{add_duration, read_time_ms};
+use crate::descriptor::{Digest, PIECE_BYTES, compute_seed};
 use crate::directory::Directory;
 use crate::record::{Phase, Record};
 use crate::table::{Slot, Table};
-
-/// The most that a writer stores after it lost its claim, and for which other writers of the file wait.
-const PIECE_BYTES: usize = 256 << 10;
 
 /// A claimed slot. Dropping it aborts the insertion.
 pub struct Insertion {
@@ -17,6 +19,11 @@ pub struct Insertion {
     claim: Slot,
     /// The record of the complete copy.
     record: Record,
+    namespace: Namespace,
+    /// Those of the complete pieces.
+    digests: Vec<Digest>,
+    /// Has the bytes of the incomplete piece.
+    hasher: XxHash3_64,
     /// `None` once the insertion has failed.
     written_bytes: Option<usize>,
     is_published: bool,
@@ -28,6 +35,7 @@ impl Insertion {
         directory: &Arc<Directory>,
         table: &Arc<Table>,
         victim: &Slot,
+        namespace: &Namespace,
         record: Record,
     ) -> Option<Self> {
         // The victim's bytes stay until they are overwritten, so their deadline applies to the claim.
@@ -37,8 +45,17 @@ impl Insertion {
         };
         let deadline_ms = deadline_ms.min(record.deadline_ms);
         let claim = table.claim_slot(victim, Record { phase: Phase::Writing, deadline_ms, ..record })?;
-        let (directory, table) = (directory.clone(), table.clone());
-        Some(Self { directory, table, claim, record, written_bytes: Some(0), is_published: false })
+        Some(Self {
+            directory: directory.clone(),
+            table: table.clone(),
+            claim,
+            record,
+            namespace: namespace.clone(),
+            digests: Vec::new(),
+            hasher: XxHash3_64::with_seed(compute_seed(&record, 0)),
+            written_bytes: Some(0),
+            is_published: false,
+        })
     }
 
     /// Makes the claim visible to lookups. Returns `None` if the block has another copy.
@@ -47,16 +64,26 @@ impl Insertion {
     }
 
     /// Appends `bytes`. More bytes than the block has, or a lost claim, abort the insertion.
-    pub fn write(&mut self, bytes: &[u8]) {
-        for piece in bytes.chunks(PIECE_BYTES) {
-            self.written_bytes = self.written_bytes.and_then(|start| self.write_piece(start, piece));
+    pub fn write(&mut self, mut bytes: &[u8]) {
+        while let Some(start) = self.written_bytes.filter(|_| !bytes.is_empty()) {
+            let part;
+            (part, bytes) = bytes.split_at(bytes.len().min(PIECE_BYTES - start % PIECE_BYTES));
+            self.hasher.write(part);
+            self.written_bytes = self.write_piece(start, part);
+            if self
+                .written_bytes
+                .is_some_and(|end| end % PIECE_BYTES == 0 || end == self.namespace.block_bytes)
+            {
+                self.digests.push(self.hasher.finish().to_le_bytes());
+                self.hasher = XxHash3_64::with_seed(compute_seed(&self.record, self.digests.len()));
+            }
         }
     }
 
+    /// `piece` is the most that a writer stores after it lost its claim, and for which other writers of the file wait.
     fn write_piece(&self, start: usize, piece: &[u8]) -> Option<usize> {
         let end = start + piece.len();
-        if end > self.table.header.namespace.block_bytes || self.directory.is_inherited() || !self.has_claim()
-        {
+        if end > self.namespace.block_bytes || self.directory.is_inherited() || !self.has_claim() {
             return None;
         }
         let offset = self.table.layout.get_slot_range(self.claim.index).start + start;
@@ -75,7 +102,7 @@ impl Insertion {
 
     /// Makes the copy readable if the whole block was written. Call it only for an accepted hit.
     pub fn publish(mut self) {
-        self.is_published = self.written_bytes == Some(self.table.header.namespace.block_bytes);
+        self.is_published = self.written_bytes == Some(self.namespace.block_bytes);
     }
 }
 
@@ -84,8 +111,13 @@ impl Drop for Insertion {
         if self.directory.is_inherited() {
             return;
         }
-        if self.is_published && self.has_claim() {
-            self.table.update_slot(self.claim.index, self.record);
+        let index = self.claim.index;
+        if self.is_published
+            && self.has_claim()
+            && self.table.write_descriptor(index, &self.namespace, &self.digests)
+        {
+            let first_digest = u64::from_le_bytes(self.digests[0]);
+            self.table.update_slot(index, Record { first_digest, ..self.record });
         } else {
             self.table.invalidate_slot(&self.claim);
         }

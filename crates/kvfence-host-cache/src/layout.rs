@@ -5,6 +5,7 @@ use std::io;
 use bytesize::ByteSize;
 use kvfence_net::pages::HUGE_PAGE_BYTES;
 
+use crate::descriptor::SlotFormat;
 use crate::record::RECORD_BYTES;
 
 pub(crate) const HEADER_BYTES: usize = 1024;
@@ -27,9 +28,9 @@ pub(crate) enum Counter {
     UseTime,
     /// When a client with at least the file's capacity was last attached.
     CapacityTime,
-    /// For how many milliseconds consecutive sweeps have kept unconfirmed copies. Older clients leave it unchanged.
+    /// For how many milliseconds consecutive sweeps have kept unconfirmed copies.
     UsedGraceTime,
-    /// The time of the first sweep after `Timing::recheck_interval` without one. Older clients leave it unchanged.
+    /// The time of the first sweep after `Timing::recheck_interval` without one.
     GraceStartTime,
 }
 
@@ -46,16 +47,20 @@ pub(crate) struct Layout {
     pub(crate) slot_bytes: usize,
     pub(crate) bucket_count: usize,
     pub(crate) buckets_offset: usize,
+    descriptors_offset: usize,
+    descriptor_bytes: usize,
     pub(crate) data_offset: usize,
     pub(crate) file_bytes: usize,
 }
 
 impl Layout {
-    pub(crate) fn compute(block_bytes: usize, capacity_bytes: u64) -> io::Result<Self> {
+    pub(crate) fn compute(format: SlotFormat, capacity_bytes: u64) -> io::Result<Self> {
         let page_bytes = rustix::param::page_size();
-        let slot_bytes = block_bytes.next_multiple_of(page_bytes);
+        let slot_bytes = format.block_bytes.next_multiple_of(page_bytes);
+        let descriptor_bytes = format.get_descriptor_bytes();
         let usable_bytes = (capacity_bytes as usize).saturating_sub(2 * page_bytes);
-        let slot_count = (usable_bytes / (slot_bytes + INDEX_BYTES_PER_SLOT)).min(MAX_SLOT_COUNT);
+        let slot_count =
+            (usable_bytes / (slot_bytes + descriptor_bytes + INDEX_BYTES_PER_SLOT)).min(MAX_SLOT_COUNT);
         if slot_count == 0 {
             let (capacity, block) = (ByteSize(capacity_bytes), ByteSize(slot_bytes as u64));
             return Err(io::Error::other(format!(
@@ -65,9 +70,24 @@ impl Layout {
         let bucket_count = slot_count.div_ceil(4);
         let buckets_offset = get_record_offset(slot_count).next_multiple_of(BUCKET_BYTES);
         let alignment = if slot_bytes >= HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { page_bytes };
-        let data_offset = (buckets_offset + bucket_count * BUCKET_BYTES).next_multiple_of(alignment);
+        let descriptors_offset = buckets_offset + bucket_count * BUCKET_BYTES;
+        let data_offset = (descriptors_offset + slot_count * descriptor_bytes).next_multiple_of(alignment);
         let file_bytes = data_offset + slot_count * slot_bytes;
-        Ok(Self { slot_count, slot_bytes, bucket_count, buckets_offset, data_offset, file_bytes })
+        Ok(Self {
+            slot_count,
+            slot_bytes,
+            bucket_count,
+            buckets_offset,
+            descriptors_offset,
+            descriptor_bytes,
+            data_offset,
+            file_bytes,
+        })
+    }
+
+    pub(crate) fn get_descriptor_range(&self, slot: usize) -> std::ops::Range<usize> {
+        let start = self.descriptors_offset + slot * self.descriptor_bytes;
+        start..start + self.descriptor_bytes
     }
 
     pub(crate) fn get_slot_range(&self, slot: usize) -> std::ops::Range<usize> {

@@ -10,6 +10,7 @@ mod buckets;
 mod budget;
 mod clock;
 mod demand;
+mod descriptor;
 mod directory;
 mod file;
 mod headroom;
@@ -30,6 +31,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use clock::read_time_ms;
+use descriptor::SlotFormat;
 use directory::Directory;
 pub use directory::Status;
 pub use file::{Cleared, clear};
@@ -58,7 +60,7 @@ pub struct CacheKey<'a> {
 
 impl CacheKey<'_> {
     fn to_label(self) -> Label {
-        Label::new(self.key, &self.epoch)
+        Label::new(self.namespace, self.key, &self.epoch)
     }
 }
 
@@ -111,7 +113,8 @@ impl HostCache {
     }
 
     fn find_table(&self, namespace: &Namespace) -> Option<Arc<Table>> {
-        self.may_access(namespace).then(|| self.directory.find_table(&self.cluster_name, namespace))?
+        self.may_access(namespace)
+            .then(|| self.directory.find_table(&self.cluster_name, SlotFormat::new(namespace)))?
     }
 
     /// Whether `cache_key` has a complete copy, of any commit. It writes nothing.
@@ -163,8 +166,8 @@ impl HostCache {
     /// Claims a slot for `cache_key`, if one is free or holds a block of lower priority, and no copy exists. `commit` is the
     /// answer to a request that was sent at or after `sent_at`.
     ///
-    /// Memory is allocated in the background, ahead of the attempts. So the first attempts in a
-    /// namespace, and part of a sudden burst, are refused even though the cache has room.
+    /// Memory is allocated in the background, ahead of the attempts. So the first attempts with a
+    /// block size, and part of a sudden burst, are refused even though the cache has room.
     pub fn begin_insert(
         &self,
         cache_key: CacheKey<'_>,
@@ -176,7 +179,7 @@ impl HostCache {
         if record.deadline_ms <= now_ms || !self.may_access(cache_key.namespace) {
             return None;
         }
-        let Some(table) = self.directory.find_table(&self.cluster_name, cache_key.namespace) else {
+        let Some(table) = self.find_table(cache_key.namespace) else {
             self.directory.request_file(&self.cluster_name, cache_key.namespace);
             return None;
         };
@@ -199,7 +202,7 @@ impl HostCache {
         let claim = victims.find_map(|(victim, victim_priority)| {
             let evicted =
                 (victim.record.phase == Phase::Valid).then_some((victim.record.label, victim_priority));
-            Some((Insertion::begin(&self.directory, &table, &victim, record)?, evicted))
+            Some((Insertion::begin(&self.directory, &table, &victim, cache_key.namespace, record)?, evicted))
         });
         let dropped = claim.as_ref().map_or(Some((label, priority)), |(_, evicted)| *evicted);
         if let Some((label, _)) = dropped.filter(|_| table.demand.is_full()) {
@@ -218,10 +221,14 @@ impl HostCache {
     /// A copy stays due for all clients until one has confirmed it, because any client may fail to get an answer.
     /// Copies of epochs outside the ring are left to other clients, and to the confirmation timeout.
     pub fn list_rechecks<F: Fn(&Epoch) -> bool + Clone>(
-        &self,
+        self: &Arc<Self>,
         is_in_ring: F,
     ) -> impl Iterator<Item = (Namespace, Epoch, BlockKey)> + use<F> {
-        self.list_tables().into_iter().flat_map(move |table| table.list_rechecks(is_in_ring.clone()))
+        let cache = self.clone();
+        self.list_tables().into_iter().flat_map(move |table| {
+            let cache = cache.clone();
+            table.list_rechecks(is_in_ring.clone(), move |namespace| cache.is_permitted(namespace))
+        })
     }
 
     /// Lets any new block replace the copies of `epochs`, which have left the ring.
@@ -235,6 +242,6 @@ impl HostCache {
         }
         let clusters = self.directory.tables.read();
         let tables = clusters.get(&self.cluster_name).into_iter().flat_map(|tables| tables.values());
-        tables.filter(|table| self.is_permitted(&table.header.namespace)).cloned().collect()
+        tables.cloned().collect()
     }
 }

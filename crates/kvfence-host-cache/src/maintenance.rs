@@ -173,9 +173,7 @@ impl Maintenance {
             let mut map = TableMap::new();
             for table in &self.tables {
                 let header = &table.header;
-                map.entry(header.cluster_name.clone())
-                    .or_default()
-                    .insert(header.namespace.clone(), table.clone());
+                map.entry(header.cluster_name.clone()).or_default().insert(header.format, table.clone());
             }
             // The old map is dropped after the lock.
             mem::swap(&mut *directory.tables.write(), &mut map);
@@ -212,7 +210,7 @@ impl Maintenance {
                 table.write_counter(Counter::CapacityTime, read_time_ms());
             }
             block_count += count;
-            block_bytes += count * table.header.namespace.block_bytes as u64;
+            block_bytes += count * table.header.format.block_bytes as u64;
         }
         directory.policy.lock().update(margin, read_time_ms());
         let mut status = directory.status.lock();
@@ -222,13 +220,13 @@ impl Maintenance {
     fn create_requested_files(&mut self, directory: &Directory) -> io::Result<()> {
         let requests = mem::take(&mut *directory.requested_files.lock());
         let mut result = Ok(());
-        for ((cluster_name, namespace), attempt_count) in requests {
+        for ((cluster_name, format), attempt_count) in requests {
             let header =
-                file::Header { cluster_name, namespace, capacity_bytes: directory.settings.capacity_bytes };
-            if directory.find_table(&header.cluster_name, &header.namespace).is_none() {
+                file::Header { cluster_name, format, capacity_bytes: directory.settings.capacity_bytes };
+            if directory.find_table(&header.cluster_name, format).is_none() {
                 result = result.and(self.create_file(directory, &header));
             }
-            if let Some(table) = directory.find_table(&header.cluster_name, &header.namespace) {
+            if let Some(table) = directory.find_table(&header.cluster_name, format) {
                 (0..attempt_count).for_each(|_| _ = table.demand.record_attempt(0, 0));
             }
         }
@@ -242,7 +240,7 @@ impl Maintenance {
         if self.tables.len() >= max_file_count {
             let oldest = self.tables.iter().min_by_key(|table| table.read_counter(Counter::UseTime));
             let message =
-                format!("{} namespaces are in use; the limit is {max_file_count}", self.tables.len());
+                format!("{} cache files are in use; the limit is {max_file_count}", self.tables.len());
             oldest
                 .filter(|table| is_unused(table, settings.timing.confirmation_timeout))
                 .ok_or(io::Error::other(message))?

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use kvfence_core::message::Commit;
 use kvfence_core::time::Timestamp;
+use twox_hash::XxHash3_64;
 
 use crate::clock::read_time_ms;
+use crate::descriptor::{PIECE_BYTES, compute_seed};
 use crate::directory::Directory;
 use crate::record::{Phase, Record};
 use crate::table::{Slot, Table};
 
-/// A piece is still in the CPU's cache when it is hashed and copied.
-const PIECE_BYTES: usize = 256 << 10;
 /// On some AMD processors the kernel's copy is several times slower if its destination is not aligned like its source.
 const BUFFER_ALIGNMENT: usize = 4096;
 
@@ -31,22 +31,32 @@ impl Reader {
     /// Passes the copy to `consume`, in order and in pieces, until that returns false or the copy is gone. Returns
     /// whether the whole block was consumed. `consume` must not read another copy.
     ///
-    /// The pieces are never bytes of another namespace, which has its own file. They can be damaged, so the caller
-    /// must verify the owner's checksum.
+    /// Each piece has the digest that the copy's writer recorded, so it is never bytes of another block or namespace.
+    /// The caller must still verify the owner's checksum.
     pub fn read(&self, mut consume: impl FnMut(&[u8]) -> bool) -> bool {
         let Self { directory, table, slot } = self;
+        if directory.is_inherited() {
+            return false;
+        }
+        let Some(digests) = table.read_digests(slot) else { return false };
         let (start, block_bytes) =
-            (table.layout.get_slot_range(slot.index).start, table.header.namespace.block_bytes);
-        !directory.is_inherited()
-            && BUFFER.with_borrow_mut(|buffer| {
-                let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % BUFFER_ALIGNMENT;
-                (0..block_bytes).step_by(PIECE_BYTES).all(|offset| {
-                    let piece = &mut buffer[padding_bytes..][..PIECE_BYTES.min(block_bytes - offset)];
-                    table.file.read_bytes(start + offset, piece)
-                        && table.reread_slot(slot).is_some()
-                        && consume(piece)
-                })
+            (table.layout.get_slot_range(slot.index).start, table.header.format.block_bytes);
+        BUFFER.with_borrow_mut(|buffer| {
+            let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % BUFFER_ALIGNMENT;
+            digests.iter().enumerate().all(|(piece_index, digest)| {
+                let offset = piece_index * PIECE_BYTES;
+                let piece = &mut buffer[padding_bytes..][..PIECE_BYTES.min(block_bytes - offset)];
+                if !table.file.read_bytes(start + offset, piece) {
+                    return false;
+                }
+                let seed = compute_seed(&slot.record, piece_index);
+                if XxHash3_64::oneshot_with_seed(seed, piece).to_le_bytes() != *digest {
+                    table.invalidate_slot(slot);
+                    return false;
+                }
+                consume(piece)
             })
+        })
     }
 
     /// Records a use of the copy, for which the owner reported `commit` to a request that was sent at `sent_at`.

@@ -4,6 +4,7 @@
 //! [`STATE_OFFSET`] on, whose checksum also covers the part before it. A change that arrives after another claim
 //! therefore gives a damaged record, whose slot is erased, and never a record that describes other bytes.
 
+use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::{Epoch, Generation};
@@ -11,8 +12,8 @@ use kvfence_core::time::Timestamp;
 
 use crate::clock::convert_to_ms;
 
-const LABEL_WORDS: usize = 8;
-const RECORD_WORDS: usize = LABEL_WORDS + 7;
+const LABEL_WORDS: usize = 9;
+const RECORD_WORDS: usize = LABEL_WORDS + 8;
 pub(crate) const RECORD_BYTES: usize = RECORD_WORDS * 8;
 /// The start of the fields that change within one claim.
 pub(crate) const STATE_OFFSET: usize = (LABEL_WORDS + 2) * 8;
@@ -22,13 +23,21 @@ fn hash_words(words: &[u64]) -> u64 {
     words.iter().fold(0, |hash, word| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
 }
 
-/// The key and the epoch of a copy.
+/// A tenant chooses its model version, so this hash must be cryptographic.
+pub(crate) fn hash_namespace(namespace: &Namespace) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&namespace.tenant.len().to_le_bytes());
+    hasher.update(namespace.tenant.as_bytes()).update(namespace.model_version.as_bytes());
+    u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+}
+
+/// The key, the epoch and the namespace of a copy.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Label([u64; LABEL_WORDS]);
 
 impl Label {
-    pub(crate) fn new(key: &BlockKey, epoch: &Epoch) -> Self {
-        let mut words = [0, 0, 0, 0, 0, 0, epoch.revision, epoch.incarnation];
+    pub(crate) fn new(namespace: &Namespace, key: &BlockKey, epoch: &Epoch) -> Self {
+        let mut words = [0, 0, 0, 0, 0, 0, epoch.revision, epoch.incarnation, hash_namespace(namespace)];
         let chunks = key.0.as_chunks().0.iter().chain(epoch.generation.0.as_chunks().0);
         words.iter_mut().zip(chunks).for_each(|(word, bytes)| *word = u64::from_le_bytes(*bytes));
         Self(words)
@@ -41,6 +50,10 @@ impl Label {
             Epoch { generation, revision: self.0[6], incarnation: self.0[7] },
             BlockKey(std::array::from_fn(get_byte)),
         )
+    }
+
+    pub(crate) fn get_namespace_hash(&self) -> u64 {
+        self.0[8]
     }
 
     pub(crate) fn compute_hash(&self) -> u64 {
@@ -82,6 +95,8 @@ pub(crate) struct Record {
     pub(crate) deadline_ms: u64,
     /// Until when the copy outranks the unprotected ones, whatever their popularity.
     pub(crate) protected_until_ms: u64,
+    /// The digest of the first piece of a complete copy.
+    pub(crate) first_digest: u64,
 }
 
 impl Record {
@@ -105,8 +120,15 @@ impl Record {
     pub(crate) fn encode(&self) -> [u8; RECORD_BYTES] {
         let mut words = [0; RECORD_WORDS];
         let state = u64::from(self.popularity) << 32 | self.phase as u64;
-        let fields =
-            [self.commit_id, self.claim_id, state, self.time_ms, self.deadline_ms, self.protected_until_ms];
+        let fields = [
+            self.commit_id,
+            self.claim_id,
+            state,
+            self.time_ms,
+            self.deadline_ms,
+            self.protected_until_ms,
+            self.first_digest,
+        ];
         words.iter_mut().zip(self.label.0.iter().chain(&fields)).for_each(|(word, field)| *word = *field);
         words[RECORD_WORDS - 1] = hash_words(&words[..RECORD_WORDS - 1]);
         words.map(u64::to_le_bytes).as_flattened().try_into().expect("a record has whole words")
@@ -116,8 +138,17 @@ impl Record {
     pub(crate) fn decode(bytes: &[u8; RECORD_BYTES]) -> Self {
         let words: [u64; RECORD_WORDS] =
             std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
-        let [label @ .., commit_id, claim_id, state, time_ms, deadline_ms, protected_until_ms, checksum] =
-            words;
+        let [
+            label @ ..,
+            commit_id,
+            claim_id,
+            state,
+            time_ms,
+            deadline_ms,
+            protected_until_ms,
+            first_digest,
+            checksum,
+        ] = words;
         let damaged =
             Self { label: Label(label), commit_id, claim_id, phase: Phase::Stale, ..Self::default() };
         let phases =
@@ -129,6 +160,7 @@ impl Record {
                 time_ms,
                 deadline_ms,
                 protected_until_ms,
+                first_digest,
                 ..damaged
             },
             _ => damaged,
@@ -143,7 +175,7 @@ mod tests {
     #[test]
     fn state_of_an_earlier_claim_of_the_same_block_makes_a_record_stale() {
         let create_record =
-            || Record { deadline_ms: 5, ..Record::new(Phase::Valid, Label([3; 8]), CommitId(1)) };
+            || Record { deadline_ms: 5, ..Record::new(Phase::Valid, Label([3; LABEL_WORDS]), CommitId(1)) };
         let (earlier, later) = (create_record(), create_record());
         let mut bytes = later.encode();
         assert!(Record::decode(&bytes) == later);

@@ -1,5 +1,6 @@
 //! The periodic passes over a file's slots: erasure, repair and rechecks.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,9 @@ use crate::policy::Margin;
 use crate::record::{Phase, Record};
 use crate::table::{Slot, Table};
 use crate::victims::{CLAIMED, GROUP_SLOT_COUNT};
+
+/// The namespaces that a pass of rechecks remembers, so that it need not read each copy's names.
+const MAX_KNOWN_NAMESPACE_COUNT: usize = 1024;
 
 impl Table {
     /// Erases stale and expired bytes, reclaims abandoned claims, and updates the victims and `margin`. Returns
@@ -112,7 +116,9 @@ impl Table {
     pub(crate) fn list_rechecks(
         self: Arc<Self>,
         is_in_ring: impl Fn(&Epoch) -> bool,
+        is_permitted: impl Fn(&Namespace) -> bool,
     ) -> impl Iterator<Item = (Namespace, Epoch, BlockKey)> {
+        let mut namespaces = HashMap::<u64, Namespace>::new();
         self.read_copies().filter_map(move |slot| {
             let (epoch, key) = slot.record.label.decode();
             if !has_expired(slot.record.time_ms, self.timing.recheck_interval, read_time_ms())
@@ -120,11 +126,23 @@ impl Table {
             {
                 return None;
             }
+            let hash = slot.record.label.get_namespace_hash();
+            let Some(namespace) = namespaces.get(&hash).cloned().or_else(|| self.read_namespace(&slot))
+            else {
+                self.invalidate_slot(&slot);
+                return None;
+            };
+            if namespaces.len() < MAX_KNOWN_NAMESPACE_COUNT {
+                namespaces.entry(hash).or_insert_with(|| namespace.clone());
+            }
+            if !is_permitted(&namespace) {
+                return None;
+            }
             let is_linked = self.link_slot(&slot);
             if !is_linked {
                 self.invalidate_slot(&slot);
             }
-            is_linked.then(|| (self.header.namespace.clone(), epoch, key))
+            is_linked.then_some((namespace, epoch, key))
         })
     }
 }

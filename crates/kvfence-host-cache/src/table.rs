@@ -1,8 +1,7 @@
 //! One cache file: its counters, and the records of its slots.
 //!
 //! Nothing here waits for another process, except in the kernel for one of its writes. A process that resumes after it
-//! lost a claim can still store into the slot. That costs a miss, because the file holds one namespace and every hit
-//! is verified against the owner's checksum.
+//! lost a claim can still store into the slot. That costs a miss, because readers verify the digest of each piece.
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -47,7 +46,7 @@ pub(crate) struct Table {
     pub(crate) victims: Mutex<Victims>,
     /// What this process asks of the directory's budget for this file.
     pub(crate) demand: Demand,
-    /// Whether a client of this process has used the namespace.
+    /// Whether a client of this process has used the file.
     pub(crate) is_used_locally: AtomicBool,
     /// What this process last stored as [`Counter::UseTime`].
     use_time_ms: AtomicU64,
@@ -262,13 +261,14 @@ impl Table {
         }
     }
 
-    /// Erases the bytes and the label of `slot`. Returns whether that freed its memory.
+    /// Erases the bytes, the label and the descriptor of `slot`. Returns whether that freed its memory.
     pub(crate) fn release_slot(&self, slot: &Slot) -> bool {
         let Some(claim) = self.claim_for_change(slot) else { return false };
         let range = self.layout.get_slot_range(slot.index);
         let Ok(is_freed) = self.file.access(|file| Ok(free_pages(file, range.clone()).is_ok())) else {
             return false;
         };
+        self.file.write_zeros(self.layout.get_descriptor_range(slot.index));
         if !is_freed {
             self.file.write_zeros(range);
         }

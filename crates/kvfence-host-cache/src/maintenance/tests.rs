@@ -5,6 +5,7 @@ use std::path::Path;
 use kvfence_core::identity::Namespace;
 
 use super::*;
+use crate::descriptor::SlotFormat;
 use crate::layout::get_record_offset;
 use crate::record::{Phase, Record};
 use crate::settings::Timing;
@@ -21,18 +22,22 @@ struct Process {
 }
 
 impl Process {
-    fn start(path: &Path, tenant: &str) -> Self {
+    fn start(path: &Path, cluster_name: &str) -> Self {
         let settings =
             Settings { capacity_bytes: CAPACITY_BYTES, directory: path.into(), timing: Default::default() };
         let (directory, mut maintenance) = (Directory::new(settings), Maintenance::new());
         let namespace = Namespace {
-            tenant: tenant.into(),
+            tenant: "tenant".into(),
             model_version: "model".into(),
             block_bytes: BLOCK_BYTES as usize,
         };
-        directory.request_file("cluster", &namespace);
+        directory.request_file(cluster_name, &namespace);
         maintenance.create_requested_files(&directory).unwrap();
-        Self { table: directory.find_table("cluster", &namespace).unwrap(), directory, maintenance }
+        Self {
+            table: directory.find_table(cluster_name, SlotFormat::new(&namespace)).unwrap(),
+            directory,
+            maintenance,
+        }
     }
 
     fn measure_directory(&mut self) {
@@ -101,7 +106,7 @@ fn process_that_directly_follows_another_starts_no_grace_period() {
 #[should_panic(expected = "known issue")]
 fn process_that_resumes_after_its_measurement_does_not_exceed_the_capacity() {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
-    let [mut stopped, mut running] = ["a", "b"].map(|tenant| Process::start(directory.path(), tenant));
+    let [mut stopped, mut running] = ["a", "b"].map(|name| Process::start(directory.path(), name));
     stopped.measure_directory();
     running.fill_cache();
     assert_eq!(count_allocated_blocks(directory.path()), 31);

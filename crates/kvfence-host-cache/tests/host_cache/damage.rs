@@ -94,6 +94,24 @@ fn no_flipped_bit_in_the_index_postpones_the_maximum_age() {
     }
 }
 
+/// A writer that was stopped between the check of its claim and its write has this effect.
+#[test]
+fn byte_of_another_tenant_in_a_slot_never_reaches_the_reader() {
+    let directory = create_directory();
+    let (cache, blocks) =
+        (open_cache(&create_settings(directory.path(), MIB)), create_blocks("a", 600 << 10, 1, 1));
+    let (expected, foreign_byte) = (blocks[0].generate_bytes(), Block::new("b", 1, 0, 1).get_tenant_bits());
+    for distance_from_end in [1, 300 << 10, 600 << 10] {
+        fill_cache(&cache, &blocks);
+        let file = File::options().write(true).open(&list_files(directory.path())[0]).unwrap();
+        file.write_all_at(&[foreign_byte], file.metadata().unwrap().len() - distance_from_end).unwrap();
+        let mut bytes = Vec::new();
+        assert_eq!(blocks[0].read_and_inspect(&cache, |piece| bytes.extend(piece)), None);
+        assert!(expected.starts_with(&bytes), "distance_from_end is {distance_from_end}");
+        wait_until("the copy is given up", || !cache.has_copy(blocks[0].get_cache_key()));
+    }
+}
+
 /// Returns the path that the file of `block` has in `directory`, and that file's content.
 fn create_reference_file(directory: &Path, block: &Block) -> (PathBuf, Vec<u8>) {
     let reference = create_directory();
@@ -111,7 +129,7 @@ fn write_file(path: &Path, content: &[u8], mode: u32) {
 fn links_pipes_and_misplaced_or_public_files_are_replaced_without_being_used() {
     let (block, outside) = (Block::new("a", 5000, 1, 1), create_directory());
     let target = outside.path().join("target");
-    for case in ["symlink", "pipe", "public", "empty", "other tenant", "intact"] {
+    for case in ["symlink", "pipe", "public", "empty", "other block size", "intact"] {
         let directory = create_directory();
         let (path, content) = create_reference_file(directory.path(), &block);
         write_file(&target, &content, 0o600);
@@ -123,7 +141,7 @@ fn links_pipes_and_misplaced_or_public_files_are_replaced_without_being_used() {
             "intact" => write_file(&path, &content, 0o600),
             _ => write_file(
                 &path,
-                &create_reference_file(directory.path(), &Block::new("b", 5000, 1, 1)).1,
+                &create_reference_file(directory.path(), &Block::new("a", 5001, 1, 1)).1,
                 0o600,
             ),
         }

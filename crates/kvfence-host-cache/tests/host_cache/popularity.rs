@@ -7,6 +7,7 @@ use rand::prelude::*;
 
 use crate::support::*;
 
+const INDEX_BYTES_PER_SLOT: usize = 280;
 const PROMPT_COUNT: usize = 2000;
 const PROMPT_BLOCKS: usize = 80;
 const SLOT_COUNT: usize = 8192;
@@ -16,7 +17,8 @@ const CLUSTER_REQUESTS_PER_SECOND: usize = 325;
 #[test]
 fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
     let directory = create_directory();
-    let cache = open_cache(&create_settings(directory.path(), SLOT_COUNT * (4096 + 136) + 8192));
+    let cache =
+        open_cache(&create_settings(directory.path(), SLOT_COUNT * (4096 + INDEX_BYTES_PER_SLOT) + 8192));
     fill_cache(&cache, &create_blocks("a", 1, SLOT_COUNT, 0));
     let mut blocks =
         create_blocks("a", 1, SLOT_COUNT + PROMPT_COUNT * PROMPT_BLOCKS, 0).split_off(SLOT_COUNT);
@@ -67,7 +69,7 @@ fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
 #[test]
 fn blocks_that_return_to_this_host_displace_popular_copies_that_do_not() {
     let directory = create_directory();
-    let cache = open_cache(&create_settings(directory.path(), 64 * (4096 + 136) + 8192));
+    let cache = open_cache(&create_settings(directory.path(), 64 * (4096 + INDEX_BYTES_PER_SLOT) + 8192));
     let mut idle_blocks = create_blocks("a", 4096, 72, 1000);
     let mut returning_blocks = idle_blocks.split_off(64);
     returning_blocks.iter_mut().for_each(|block| block.commit.popularity = 1);

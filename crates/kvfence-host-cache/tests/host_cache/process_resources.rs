@@ -74,10 +74,10 @@ fn thread_that_could_not_start_is_started_later() {
 }
 
 #[test]
-fn many_namespaces_keep_few_descriptors() {
+fn many_block_sizes_keep_few_descriptors() {
     let Some((directory, _)) = get_assignment() else { return run_with_limit("--nofile=64") };
     let cache = open_cache(&create_settings(&directory, 1 << 30));
-    let blocks: Vec<_> = (0..80).map(|index| Block::new(&format!("tenant-{index}"), MIB, 1, 1)).collect();
+    let blocks: Vec<_> = (0..80).map(|index| Block::new("a", MIB + index, 1, 1)).collect();
     fill_cache(&cache, &blocks);
     wait_until("a sixteenth of the limit is open", || list_descriptors(&directory).len() == 4);
 }

@@ -1,6 +1,7 @@
 //! Processes that share a cache, and are killed, stopped and forked.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -24,7 +25,7 @@ pub fn create_churn_settings(directory: &Path) -> Settings {
 
 /// Reads and replaces blocks of two tenants and two sizes. Panics on a byte of the wrong tenant.
 /// Returns the number of hits.
-pub fn run_churn(cache: &HostCache, duration: Duration) -> usize {
+pub fn run_churn(cache: &Arc<HostCache>, duration: Duration) -> usize {
     let (mut random, start_time, mut hit_count) = (rand::rng(), Instant::now(), 0);
     while start_time.elapsed() < duration {
         let (tenant, block_bytes) =

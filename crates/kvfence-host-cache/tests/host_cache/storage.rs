@@ -1,5 +1,6 @@
 //! Lookup, admission and capacity.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use kvfence_core::message::{Commit, CommitId};
@@ -145,6 +146,47 @@ fn many_tenants_share_one_limit_and_idle_clients_allocate_nothing() {
         fill_cache(cache, &create_blocks(tenant, 256 << 10, 4, index as u32));
         assert!(measure_allocated_bytes(directory.path()) <= 33 * MIB);
     }
+}
+
+#[test]
+fn two_thousand_tenants_fill_one_file_with_copies_and_each_is_rechecked() {
+    let directory = create_directory();
+    let mut settings = create_settings(directory.path(), 64 * MIB);
+    settings.timing.recheck_interval = Duration::ZERO;
+    // All blocks have the same key and commit id.
+    let blocks: Vec<_> = ('a'..='z')
+        .cycle()
+        .zip(0..2000)
+        .map(|(letter, index)| Block::new(&format!("{letter}{index}"), 32 << 10, 1, 1))
+        .collect();
+    fill_cache(&open_cache(&settings), &blocks);
+    assert_eq!(list_files(directory.path()).len(), 1);
+    assert!(measure_allocated_bytes(directory.path()) <= 64 * MIB);
+
+    // Other settings give a separate view, which has never used these tenants.
+    settings.timing.sweep_interval *= 2;
+    let cache = open_cache(&settings);
+    wait_until("the cache is attached", || cache.get_status().is_attached);
+    let namespaces: HashSet<_> = cache.list_rechecks(|_| true).map(|(namespace, _, _)| namespace).collect();
+    assert_eq!(namespaces, blocks.iter().map(|block| block.namespace.clone()).collect());
+}
+
+#[test]
+fn longest_names_are_cached_and_rechecked() {
+    let directory = create_directory();
+    let mut settings = create_settings(directory.path(), 64 * MIB);
+    settings.timing.recheck_interval = Duration::ZERO;
+    let blocks: Vec<_> = (1..1000)
+        .map(|length| {
+            let mut block = Block::new("a", 1, 1, 1);
+            block.namespace.model_version = "m".repeat(length).into();
+            block
+        })
+        .filter(|block| block.namespace.validate().is_ok())
+        .collect();
+    let cache = open_cache(&settings);
+    fill_cache(&cache, &blocks);
+    assert_eq!(cache.list_rechecks(|_| true).count(), blocks.len());
 }
 
 #[test]

@@ -1,0 +1,81 @@
+//! What tells the copies of different namespaces apart in one file.
+//!
+//! A slot's descriptor has the names of its namespace, for rechecks, and then the digests of its pieces after the
+//! first, whose digest is in the record. A digest is seeded with the record's label and random claim id. So a reader
+//! recognizes every byte that this claim did not write, before it passes that byte on.
+
+use std::sync::Arc;
+
+use kvfence_core::identity::Namespace;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{Record, hash_namespace};
+use crate::table::{Slot, Table};
+
+/// The unit of reads, writes and digests. A piece is still in the CPU's cache when it is hashed and copied.
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
+pub(crate) type Digest = [u8; 8];
+/// Names of similar lengths share a file.
+const NAME_ALIGNMENT: usize = 128;
+
+/// The sizes that all slots of a file have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SlotFormat {
+    pub(crate) block_bytes: usize,
+    name_bytes: u16,
+}
+
+impl SlotFormat {
+    pub(crate) fn new(namespace: &Namespace) -> Self {
+        // Each name has a length of up to two bytes.
+        let name_bytes = namespace.tenant.len() + namespace.model_version.len() + 4;
+        let name_bytes = name_bytes.next_multiple_of(NAME_ALIGNMENT).try_into().unwrap_or(0);
+        Self { block_bytes: namespace.block_bytes, name_bytes }
+    }
+
+    pub(crate) fn is_valid(&self) -> bool {
+        let namespace =
+            Namespace { tenant: "a".into(), model_version: "a".into(), block_bytes: self.block_bytes };
+        namespace.validate().is_ok()
+    }
+
+    pub(crate) fn get_descriptor_bytes(&self) -> usize {
+        usize::from(self.name_bytes) + self.count_later_pieces() * size_of::<Digest>()
+    }
+
+    fn count_later_pieces(&self) -> usize {
+        self.block_bytes.saturating_sub(1) / PIECE_BYTES
+    }
+}
+
+/// Returns the seed of the digest of piece `piece_index` of the copy that `record` describes.
+pub(crate) fn compute_seed(record: &Record, piece_index: usize) -> u64 {
+    (record.claim_id ^ record.label.compute_hash()).wrapping_add(piece_index as u64)
+}
+
+impl Table {
+    pub(crate) fn write_descriptor(&self, index: usize, namespace: &Namespace, digests: &[Digest]) -> bool {
+        let mut bytes = vec![0; self.header.format.name_bytes.into()];
+        let has_room = postcard::to_slice(&(&namespace.tenant, &namespace.model_version), &mut bytes).is_ok();
+        bytes.extend(digests[1..].as_flattened());
+        has_room && self.file.write_bytes(self.layout.get_descriptor_range(index).start, &bytes)
+    }
+
+    /// Returns `None` if the names are not those that the label of `slot` was computed from.
+    pub(crate) fn read_namespace(&self, slot: &Slot) -> Option<Namespace> {
+        let SlotFormat { block_bytes, name_bytes } = self.header.format;
+        let mut bytes = vec![0; name_bytes.into()];
+        self.file.read_bytes(self.layout.get_descriptor_range(slot.index).start, &mut bytes).then_some(())?;
+        let (tenant, model_version): (Arc<str>, Arc<str>) = postcard::from_bytes(&bytes).ok()?;
+        let namespace = Namespace { tenant, model_version, block_bytes };
+        (hash_namespace(&namespace) == slot.record.label.get_namespace_hash()).then_some(namespace)
+    }
+
+    /// Returns the digests of all pieces. For a block of one piece it makes no system call.
+    pub(crate) fn read_digests(&self, slot: &Slot) -> Option<Vec<Digest>> {
+        let format = self.header.format;
+        let mut digests = vec![slot.record.first_digest.to_le_bytes(); 1 + format.count_later_pieces()];
+        let offset = self.layout.get_descriptor_range(slot.index).start + usize::from(format.name_bytes);
+        self.file.read_bytes(offset, digests[1..].as_flattened_mut()).then_some(digests)
+    }
+}
