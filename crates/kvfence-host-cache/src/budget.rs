@@ -14,7 +14,7 @@ use crate::victims::CLAIMED;
 
 /// The bounds of the free slots that a file in use keeps ready.
 const MIN_RESERVE_BYTES: usize = 4 << 20;
-const MAX_RESERVE_BYTES: usize = 512 << 20;
+const MAX_RESERVE_BYTES: usize = 16 << 20;
 /// The memory that one file gets before the directory is measured again.
 const STEP_BYTES: u64 = 16 << 20;
 
@@ -52,7 +52,7 @@ impl<'a> Budget<'a> {
             }
             let reserve_bytes = (2 * attempt_count * slot_bytes).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
             let step_count = ((room_bytes / 8).min(STEP_BYTES) as usize).div_ceil(slot_bytes);
-            let count = (reserve_bytes / slot_bytes).saturating_sub(free_count).min(step_count);
+            let count = reserve_bytes.div_ceil(slot_bytes).saturating_sub(free_count).min(step_count);
             // The losses matter if the room ends before they are served.
             table.demand.losses.lock().extend(losses.into_iter().skip(count));
             return Ok(self.allocate_slots(table, &vec![0; count])? > 0);

@@ -37,6 +37,11 @@ impl Demand {
         threshold == 0 || lost_priority > threshold
     }
 
+    /// Whether the loss of a block of `priority` could give the file memory.
+    pub(crate) fn may_gain_memory(&self, priority: Priority) -> bool {
+        priority > self.threshold.load(Relaxed)
+    }
+
     /// Whether the file could not grow in the last round of allocation.
     pub(crate) fn is_full(&self) -> bool {
         self.threshold.load(Relaxed) != 0

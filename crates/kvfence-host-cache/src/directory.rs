@@ -1,14 +1,16 @@
 //! A process's view of a cache directory, which its clients share.
 
 use std::collections::HashMap;
-use std::process;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
+use std::{io, process};
 
 use kvfence_core::identity::Namespace;
 use kvfence_net::sync::{Mutex, RwLock};
 
+use crate::backlog::{Backlog, Job};
 use crate::descriptor::SlotFormat;
 use crate::policy::Policy;
 use crate::settings::Settings;
@@ -46,6 +48,9 @@ pub(crate) struct Directory {
     pub(crate) requested_files: Mutex<HashMap<(String, SlotFormat), usize>>,
     pub(crate) status: Mutex<Status>,
     pub(crate) policy: Mutex<Policy>,
+    pub(crate) backlog: Backlog,
+    /// Whether an insertion has asked for a file or for memory since the last round of allocation.
+    pub(crate) needs_growth: AtomicBool,
     process_id: u32,
     pub(crate) maintenance_thread: OnceLock<Thread>,
 }
@@ -54,6 +59,8 @@ impl Directory {
     pub(crate) fn new(settings: Settings) -> Self {
         Self {
             status: Mutex::new(Status { capacity_bytes: settings.capacity_bytes, ..Status::default() }),
+            backlog: Backlog::new(settings.capacity_bytes),
+            needs_growth: AtomicBool::new(false),
             settings,
             policy: Mutex::default(),
             tables: RwLock::default(),
@@ -80,11 +87,29 @@ impl Directory {
         let mut requests = self.requested_files.lock();
         if requests.len() < MAX_FILE_COUNT && namespace.validate().is_ok() {
             *requests.entry((cluster_name.to_owned(), SlotFormat::new(namespace))).or_default() += 1;
+            self.request_growth();
+        }
+    }
+
+    pub(crate) fn request_growth(&self) {
+        if !self.needs_growth.swap(true, Relaxed) {
             self.wake_maintenance();
         }
     }
 
-    pub(crate) fn wake_maintenance(&self) {
+    /// Makes an error the problem of the status.
+    pub(crate) fn report_result<T>(&self, result: io::Result<T>) -> Option<T> {
+        let path = self.settings.directory.display();
+        result.map_err(|error| self.status.lock().problem = Some(format!("{path}: {error}"))).ok()
+    }
+
+    pub(crate) fn submit_job(&self, job: Job) {
+        if self.backlog.push_job(job) {
+            self.wake_maintenance();
+        }
+    }
+
+    fn wake_maintenance(&self) {
         if let Some(thread) = self.maintenance_thread.get() {
             thread.unpark();
         }

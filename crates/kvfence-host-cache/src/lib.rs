@@ -2,12 +2,15 @@
 //!
 //! This crate only stores. It never decides that a copy is a hit: the client asks the owning node on
 //! every use, and verifies the bytes against that node's checksum. No stopped process can block a
-//! method, and every failure is a miss. The crate installs no signal handler and keeps no mapping.
+//! method, and every failure is a miss. The crate installs no signal handler and keeps no mapping of a file.
 //! `docs/host-cache.md` describes the behaviour, and
 //! `journal/host-cache.md` the reasons.
 
+mod admission;
+mod backlog;
 mod buckets;
 mod budget;
+mod candidate;
 mod clock;
 mod demand;
 mod descriptor;
@@ -25,11 +28,16 @@ mod settings;
 mod shared_file;
 mod sweep;
 mod table;
+mod thread;
 mod victims;
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
+pub use admission::Admission;
+use backlog::Job;
+use candidate::Candidate;
 use clock::read_time_ms;
 use descriptor::SlotFormat;
 use directory::Directory;
@@ -67,7 +75,7 @@ impl CacheKey<'_> {
 /// One client's access to the host cache.
 pub struct HostCache {
     directory: Arc<Directory>,
-    cluster_name: String,
+    cluster_name: Arc<str>,
     tenants: RwLock<Option<HashSet<String>>>,
 }
 
@@ -76,8 +84,8 @@ impl HostCache {
     ///
     /// The cache attaches in the background. It acts as empty until then, or if that is impossible.
     pub fn open(settings: Settings, cluster_name: &str, tenants: Option<&[String]>) -> Arc<Self> {
-        let directory = maintenance::open_directory(settings);
-        let cache = Self { directory, cluster_name: cluster_name.to_owned(), tenants: RwLock::default() };
+        let directory = thread::open_directory(settings);
+        let cache = Self { directory, cluster_name: cluster_name.into(), tenants: RwLock::default() };
         cache.set_tenants(tenants);
         cache.start_maintenance();
         Arc::new(cache)
@@ -90,7 +98,7 @@ impl HostCache {
 
     /// Starts the background thread, if every earlier attempt has failed.
     pub fn start_maintenance(&self) {
-        maintenance::start_thread(&self.directory);
+        thread::start_thread(&self.directory);
     }
 
     /// Returns the figures of the directory, and what keeps the cache from working.
@@ -148,7 +156,7 @@ impl HostCache {
             match record.filter(|record| now_ms < record.deadline_ms) {
                 Some(record) if record.phase == Phase::Valid => {
                     table.update_slot(slot.index, record);
-                    table.record_use(now_ms);
+                    table.record_use();
                     is_present = true;
                 }
                 Some(_) => {}
@@ -158,61 +166,56 @@ impl HostCache {
         is_present
     }
 
-    /// Erases the copy of `cache_key`, whose checksum did not match.
-    pub fn discard(&self, cache_key: CacheKey<'_>) {
-        self.confirm(cache_key, None, Timestamp::ZERO);
+    /// Begins to admit a block that is arriving, unless it would get no slot or the cache's thread has enough work.
+    /// `commit` is the answer to a request that was sent at or after `sent_at`. It accesses no file.
+    pub fn begin_admission(
+        &self,
+        cache_key: CacheKey<'_>,
+        commit: &Commit,
+        sent_at: Timestamp,
+    ) -> Option<Admission> {
+        Admission::begin(&self.directory, self.create_candidate(cache_key, commit, sent_at)?)
     }
 
-    /// Claims a slot for `cache_key`, if one is free or holds a block of lower priority, and no copy exists. `commit` is the
-    /// answer to a request that was sent at or after `sent_at`.
-    ///
-    /// Memory is allocated in the background, ahead of the attempts. So the first attempts with a
-    /// block size, and part of a sudden burst, are refused even though the cache has room.
+    /// Like [`Self::begin_admission`], but the calling thread claims the slot and writes to the file, and so can wait
+    /// for other writes to it. The attempt is refused if the cache's thread has not allocated a slot yet.
     pub fn begin_insert(
         &self,
         cache_key: CacheKey<'_>,
         commit: &Commit,
         sent_at: Timestamp,
     ) -> Option<Insertion> {
-        let (label, now_ms) = (cache_key.to_label(), read_time_ms());
-        let record = Record::new(Phase::Valid, label, commit.id).apply_answer(commit, sent_at);
-        if record.deadline_ms <= now_ms || !self.may_access(cache_key.namespace) {
+        self.create_candidate(cache_key, commit, sent_at)?.claim_slot(&self.directory).ok()
+    }
+
+    /// Records a miss of `cache_key`.
+    fn create_candidate(
+        &self,
+        cache_key: CacheKey<'_>,
+        commit: &Commit,
+        sent_at: Timestamp,
+    ) -> Option<Candidate> {
+        let (label, namespace, now_ms) = (cache_key.to_label(), cache_key.namespace, read_time_ms());
+        let mut record = Record::new(Phase::Valid, label, commit.id).apply_answer(commit, sent_at);
+        if record.deadline_ms <= now_ms || !self.may_access(namespace) {
             return None;
         }
-        let Some(table) = self.find_table(cache_key.namespace) else {
-            self.directory.request_file(&self.cluster_name, cache_key.namespace);
-            return None;
-        };
-        for slot in table.find_copies(label) {
-            if slot.record.commit_id == commit.id.0 {
-                return None;
-            }
-            table.invalidate_slot(&slot);
+        let mut policy = self.directory.policy.lock();
+        policy.record_miss(
+            label.compute_hash(),
+            namespace.block_bytes.next_multiple_of(rustix::param::page_size()),
+        );
+        record.protected_until_ms = policy.compute_protection_end(now_ms);
+        Some(Candidate { cluster_name: self.cluster_name.clone(), namespace: namespace.clone(), record })
+    }
+
+    /// Returns once the cache's thread has done the work that was submitted before, or after `timeout`.
+    pub fn flush(&self, timeout: Duration) {
+        if !self.directory.is_inherited() {
+            let (sender, receiver) = mpsc::sync_channel(1);
+            self.directory.submit_job(Job::Notify(sender));
+            _ = receiver.recv_timeout(timeout);
         }
-        table.record_use(now_ms);
-        let slot_bytes = table.layout.slot_bytes;
-        let record = {
-            let mut policy = self.directory.policy.lock();
-            policy.record_miss(label.compute_hash(), slot_bytes);
-            Record { protected_until_ms: policy.compute_protection_end(now_ms), ..record }
-        };
-        let priority = table.get_priority(&record, now_ms);
-        // Concurrent writers choose the same victim.
-        let mut victims = (0..4).map_while(|_| table.find_victim(priority));
-        let claim = victims.find_map(|(victim, victim_priority)| {
-            let evicted =
-                (victim.record.phase == Phase::Valid).then_some((victim.record.label, victim_priority));
-            Some((Insertion::begin(&self.directory, &table, &victim, cache_key.namespace, record)?, evicted))
-        });
-        let dropped = claim.as_ref().map_or(Some((label, priority)), |(_, evicted)| *evicted);
-        if let Some((label, _)) = dropped.filter(|_| table.demand.is_full()) {
-            self.directory.policy.lock().record_drop(label.compute_hash(), slot_bytes);
-        }
-        let lost_priority = dropped.map_or(0, |(_, priority)| priority);
-        if table.demand.record_attempt(label.compute_hash(), lost_priority) {
-            self.directory.wake_maintenance();
-        }
-        claim?.0.link()
     }
 
     /// Returns the copies that this client should ask their owners about, and then [`confirm`](Self::confirm). The
@@ -241,7 +244,7 @@ impl HostCache {
             return Vec::new();
         }
         let clusters = self.directory.tables.read();
-        let tables = clusters.get(&self.cluster_name).into_iter().flat_map(|tables| tables.values());
+        let tables = clusters.get(&*self.cluster_name).into_iter().flat_map(|tables| tables.values());
         tables.cloned().collect()
     }
 }

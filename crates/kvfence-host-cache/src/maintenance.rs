@@ -1,14 +1,13 @@
-//! The thread that does everything that may block: it attaches, creates, grows, sweeps and removes files.
+//! The rounds that attach, create, grow, sweep and remove files.
 
 use std::collections::HashMap;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
-use std::{io, mem, thread};
+use std::{io, mem};
 
 use bytesize::ByteSize;
-use kvfence_net::run_with_blocked_signals;
 
 use crate::budget::Budget;
 use crate::clock::{has_expired, read_time_ms};
@@ -18,7 +17,6 @@ use crate::headroom::{Allowance, GrowthGuard, GrowthLock, measure_file_system, m
 use crate::layout::Counter;
 use crate::pages::free_file;
 use crate::policy::Margin;
-use crate::settings::Settings;
 use crate::table::Table;
 
 /// Reading the kernel's figures costs more than a round, and the cache's own growth does not change the allowance.
@@ -26,106 +24,47 @@ const MEMORY_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// A file that was unused for this long gets no grace period.
 const ABANDONED_FILE_TIMEOUT: Duration = Duration::from_secs(3600);
 
-/// The standard mutex has no global state that a fork could leave locked.
-static OPEN_DIRECTORIES: std::sync::Mutex<Vec<Weak<Directory>>> = std::sync::Mutex::new(Vec::new());
-
-/// Returns this process's view with `settings`.
-pub(crate) fn open_directory(settings: Settings) -> Arc<Directory> {
-    // After a fork the mutex can be locked forever. An unshared view only costs a thread.
-    let mut registry =
-        (0..100).find_map(|_| OPEN_DIRECTORIES.try_lock().inspect_err(|_| thread::yield_now()).ok());
-    let mut directories = registry.iter().flat_map(|registry| registry.iter()).filter_map(Weak::upgrade);
-    if let Some(directory) =
-        directories.find(|directory| !directory.is_inherited() && directory.settings == settings)
-    {
-        return directory;
-    }
-    let directory = Arc::new(Directory::new(settings));
-    if let Some(registry) = &mut registry {
-        registry.retain(|directory| directory.strong_count() > 0);
-        registry.push(Arc::downgrade(&directory));
-    }
-    directory
-}
-
-/// Starts the thread of `directory`, unless it has one or is inherited.
-pub(crate) fn start_thread(directory: &Arc<Directory>) {
-    if directory.is_inherited() {
-        return;
-    }
-    // The lock keeps two clients from starting a thread each.
-    let (mut status, reference) = (directory.status.lock(), Arc::downgrade(directory));
-    if directory.maintenance_thread.get().is_some() {
-        return;
-    }
-    let builder = thread::Builder::new().name("kvfence-cache".into());
-    match run_with_blocked_signals(|| builder.spawn(move || run_maintenance(&reference))) {
-        Ok(handle) => _ = directory.maintenance_thread.set(handle.thread().clone()),
-        Err(error) => status.problem = Some(format!("cannot start a thread: {error}")),
-    }
-}
-
-/// Runs until the last client of `directory` is dropped.
-fn run_maintenance(directory: &Weak<Directory>) {
-    let mut maintenance = Maintenance::new();
-    while let Some(directory) = directory.upgrade() {
-        let round_start_time = Instant::now();
-        let result = maintenance.run_round(&directory);
-        let has_more_work = matches!(result, Ok(true));
-        if let Err(error) = &result {
-            directory.status.lock().problem =
-                Some(format!("{}: {error}", directory.settings.directory.display()));
-        }
-        drop(directory);
-        if !has_more_work {
-            // Demand that cannot be served must not keep the thread busy.
-            let pause = if result.is_ok() { round_start_time.elapsed() * 4 } else { Duration::MAX };
-            thread::sleep(pause.min(Duration::from_millis(50)));
-            thread::park_timeout(maintenance.next_sweep_time.saturating_duration_since(Instant::now()));
-        }
-    }
-}
-
-struct Maintenance {
+pub(crate) struct Maintenance {
     tables: Vec<Arc<Table>>,
     growth_lock: GrowthLock,
     /// The last allowance of the memory, and its time.
     memory: Option<(Allowance, Instant)>,
     allocated_bytes: u64,
     start_time: Instant,
-    next_sweep_time: Instant,
     is_started: bool,
 }
 
 impl Maintenance {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             tables: Vec::new(),
             growth_lock: GrowthLock::default(),
             memory: None,
             allocated_bytes: 0,
             start_time: Instant::now(),
-            next_sweep_time: Instant::now(),
             is_started: false,
         }
     }
 
-    /// Returns whether another round should follow at once.
-    fn run_round(&mut self, directory: &Directory) -> io::Result<bool> {
-        let is_sweep_due = Instant::now() >= self.next_sweep_time;
-        if is_sweep_due {
-            self.next_sweep_time = Instant::now() + directory.settings.timing.sweep_interval;
-        }
+    pub(crate) fn run_sweep(&mut self, directory: &Directory) -> io::Result<()> {
+        self.create_directory(directory)?;
+        // No failure may keep the attached files from being swept.
+        let scan_result = self.scan_files(directory, true);
+        self.sweep_files(directory);
+        scan_result
+    }
+
+    fn create_directory(&mut self, directory: &Directory) -> io::Result<()> {
         if !self.is_started {
             file::create_directory(&directory.settings.directory)?;
             self.is_started = true;
         }
-        if is_sweep_due {
-            // No failure may keep the attached files from being swept.
-            let scan_result = self.scan_files(directory, true);
-            self.sweep_files(directory);
-            scan_result?;
-        }
+        Ok(())
+    }
+
+    /// Creates the requested files and serves their demand. Returns whether another round should follow at once.
+    pub(crate) fn run_allocation(&mut self, directory: &Directory) -> io::Result<bool> {
+        self.create_directory(directory)?;
         let Some(guard) = self.growth_lock.acquire(&directory.settings.directory) else { return Ok(true) };
         self.scan_files(directory, false)?;
         self.create_requested_files(directory)?;
@@ -194,6 +133,7 @@ impl Maintenance {
         for table in &self.tables {
             let count = table.sweep(is_in_grace_period, &mut margin);
             table.demand.decay();
+            table.write_use_time();
             let is_too_small =
                 table.header.capacity_bytes < settings.capacity_bytes && table.is_used_locally.load(Relaxed);
             if is_too_small || is_unused(table, unused_timeout) {

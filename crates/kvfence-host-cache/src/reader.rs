@@ -7,6 +7,7 @@ use kvfence_core::message::Commit;
 use kvfence_core::time::Timestamp;
 use twox_hash::XxHash3_64;
 
+use crate::backlog::Job;
 use crate::clock::read_time_ms;
 use crate::descriptor::{PIECE_BYTES, compute_seed};
 use crate::directory::Directory;
@@ -51,7 +52,7 @@ impl Reader {
                 }
                 let seed = compute_seed(&slot.record, piece_index);
                 if XxHash3_64::oneshot_with_seed(seed, piece).to_le_bytes() != *digest {
-                    table.invalidate_slot(slot);
+                    self.discard();
                     return false;
                 }
                 consume(piece)
@@ -59,28 +60,53 @@ impl Reader {
         })
     }
 
-    /// Records a use of the copy, for which the owner reported `commit` to a request that was sent at `sent_at`.
-    ///
-    /// It writes to the file, and so can wait for another write to it.
+    /// Has the cache's thread erase the copy, whose bytes are wrong.
+    pub fn discard(&self) {
+        if !self.directory.is_inherited() {
+            self.directory.submit_job(Job::Invalidate(self.table.clone(), self.slot));
+        }
+    }
+
+    /// Has the cache's thread record a use of the copy, for which the owner reported `commit` to a request that was
+    /// sent at `sent_at`.
     pub fn record_hit(self, commit: &Commit, sent_at: Timestamp) {
         let Self { directory, table, slot } = self;
         if directory.is_inherited() {
             return;
         }
-        let Some(Slot { index, record }) =
-            table.reread_slot(&slot).filter(|slot| slot.record.phase == Phase::Valid)
-        else {
-            return;
-        };
         let now_ms = read_time_ms();
-        let protection_end = {
+        let protected_until_ms = {
             let mut policy = directory.policy.lock();
-            policy.record_hit(table.get_priority(&record, now_ms), table.layout.slot_bytes);
+            policy.record_hit(table.get_priority(&slot.record, now_ms), table.layout.slot_bytes);
             policy.compute_protection_end(now_ms)
         };
+        table.record_use();
+        let hit = Hit { commit: *commit, sent_at, protected_until_ms };
+        directory.submit_job(Job::RecordHit(table, slot, hit));
+    }
+}
+
+/// What a use changes in the record of a copy.
+pub(crate) struct Hit {
+    commit: Commit,
+    sent_at: Timestamp,
+    protected_until_ms: u64,
+}
+
+impl Hit {
+    fn apply(&self, record: Record) -> Record {
         // Another process may have protected the copy for longer.
-        let protected_until_ms = record.protected_until_ms.max(protection_end);
-        table.update_slot(index, Record { protected_until_ms, ..record.apply_answer(commit, sent_at) });
-        table.record_use(now_ms);
+        let protected_until_ms = record.protected_until_ms.max(self.protected_until_ms);
+        let answered = record.apply_answer(&self.commit, self.sent_at);
+        // An answer from the same millisecond may be the later one.
+        let max_deadline_ms = if answered.time_ms == record.time_ms { record.deadline_ms } else { u64::MAX };
+        Record { protected_until_ms, deadline_ms: answered.deadline_ms.min(max_deadline_ms), ..answered }
+    }
+
+    /// Updates the record of `slot`, if it still has that copy.
+    pub(crate) fn write(&self, table: &Table, slot: &Slot) {
+        if let Some(slot) = table.reread_slot(slot).filter(|slot| slot.record.phase == Phase::Valid) {
+            table.update_slot(slot.index, self.apply(slot.record));
+        }
     }
 }

@@ -7,8 +7,8 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use kvfence_core::message::CommitId;
 use kvfence_net::pages::HUGE_PAGE_BYTES;
@@ -28,8 +28,6 @@ use crate::victims::{CLAIMED, GROUP_SLOT_COUNT, UNALLOCATED, Victims};
 
 /// The records that a pass over all slots reads at once.
 const BATCH_RECORD_COUNT: usize = 256;
-/// The precision of [`Counter::UseTime`].
-const USE_TIME_STEP_MS: u64 = 100;
 
 /// A slot with the record that it was seen with.
 #[derive(Clone, Copy)]
@@ -48,8 +46,8 @@ pub(crate) struct Table {
     pub(crate) demand: Demand,
     /// Whether a client of this process has used the file.
     pub(crate) is_used_locally: AtomicBool,
-    /// What this process last stored as [`Counter::UseTime`].
-    use_time_ms: AtomicU64,
+    /// Whether this process has used the file since it last wrote [`Counter::UseTime`].
+    has_recent_use: AtomicBool,
 }
 
 impl Table {
@@ -68,7 +66,7 @@ impl Table {
             victims: Mutex::default(),
             demand: Demand::default(),
             is_used_locally: AtomicBool::new(false),
-            use_time_ms: AtomicU64::new(0),
+            has_recent_use: AtomicBool::new(false),
         }))
     }
 
@@ -90,10 +88,14 @@ impl Table {
         self.file.write_bytes(counter.get_offset(), &value.to_ne_bytes());
     }
 
-    pub(crate) fn record_use(&self, now_ms: u64) {
-        if self.use_time_ms.load(Relaxed) + USE_TIME_STEP_MS <= now_ms {
-            self.use_time_ms.store(now_ms, Relaxed);
-            self.write_counter(Counter::UseTime, now_ms);
+    pub(crate) fn record_use(&self) {
+        self.has_recent_use.store(true, Relaxed);
+    }
+
+    /// Passes the last use on to the other processes.
+    pub(crate) fn write_use_time(&self) {
+        if self.has_recent_use.swap(false, Relaxed) {
+            self.write_counter(Counter::UseTime, read_time_ms());
         }
     }
 

@@ -92,7 +92,6 @@ impl CachedRead {
                 state.handle_cached_block(now, call, index, block, &evidence);
             }
         });
-        // This can wait for other writes to the file, so it comes after the result.
         copies.into_iter().for_each(|(_, commit, reader)| reader.record_hit(&commit, evidence.sent_at));
     }
 
@@ -101,7 +100,7 @@ impl CachedRead {
         let is_complete = reader.read(|piece| self.context.write_piece(index, piece, &mut hasher));
         let block = is_complete.then_some(ReceivedBlock { echoed_key: *cache_key.key, commit, hasher })?;
         if block.verify(self.context.block_bytes()).is_err() {
-            self.cache.discard(cache_key);
+            reader.discard();
         }
         Some(block)
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use kvfence_core::acceptance::ReceivedBlock;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Rejection, Reply, Response};
-use kvfence_host_cache::{HostCache, Insertion};
+use kvfence_host_cache::{Admission, HostCache};
 use kvfence_net::{Frame, NetError, Receiver};
 
 use super::call_context::CallContext;
@@ -32,7 +32,7 @@ struct Arrival {
     block: ReceivedBlock,
     received_bytes: usize,
     /// The host cache's copy, which is published only if the block is accepted.
-    insertion: Option<Insertion>,
+    insertion: Option<Admission>,
 }
 
 impl Arrival {
@@ -137,10 +137,9 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
         let cache_key = context.get_cache_key(index, grant.epoch);
         // The get was sent after its call began.
         let sent_at = context.start_timestamp;
-        let insertion = self
-            .cache
-            .as_ref()
-            .and_then(|cache| cache.begin_insert(cache_key, &cache_weight.scale_popularity(commit), sent_at));
+        let insertion = self.cache.as_ref().and_then(|cache| {
+            cache.begin_admission(cache_key, &cache_weight.scale_popularity(commit), sent_at)
+        });
         let block = ReceivedBlock { echoed_key: key, commit, hasher: context.begin_block(index) };
         Some(Arrival {
             request_id,

@@ -8,7 +8,7 @@ use super::*;
 use crate::descriptor::SlotFormat;
 use crate::layout::get_record_offset;
 use crate::record::{Phase, Record};
-use crate::settings::Timing;
+use crate::settings::{Settings, Timing};
 
 const BLOCK_BYTES: u64 = 256 << 10;
 /// Has room for 31 blocks and the indexes.

@@ -1,5 +1,6 @@
 //! The host cache through its public interface.
 
+mod admission;
 mod damage;
 mod erasure;
 mod formats;

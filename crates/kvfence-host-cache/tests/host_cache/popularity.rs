@@ -7,7 +7,6 @@ use rand::prelude::*;
 
 use crate::support::*;
 
-const INDEX_BYTES_PER_SLOT: usize = 280;
 const PROMPT_COUNT: usize = 2000;
 const PROMPT_BLOCKS: usize = 80;
 const SLOT_COUNT: usize = 8192;
@@ -49,6 +48,8 @@ fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
                 }
             }
         }
+        // On the virtual clock, a second passes before the thread would wake.
+        cache.flush(TIMEOUT);
         if second % Timing::default().recheck_interval.as_secs() == 0 {
             cached_indexes.retain(|index| {
                 blocks[*index].commit.popularity = use_counts[index / PROMPT_BLOCKS] as u32;

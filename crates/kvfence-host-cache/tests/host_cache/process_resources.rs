@@ -42,7 +42,7 @@ fn truncation_during_a_read_or_write_is_a_miss_without_a_signal_handler() {
     let (cache, blocks) = (open_cache(&settings), create_blocks("a", MIB, 2, 1));
     for file_bytes in [0, 8192] {
         fill_cache(&cache, &blocks[..1]);
-        cache.discard(blocks[1].get_cache_key());
+        blocks[1].discard(&cache);
         let mut insertion = begin_insertion(&cache, &blocks[1]);
         let file = File::options().write(true).open(&list_files(&directory)[0]).unwrap();
         assert_eq!(blocks[0].read_and_inspect(&cache, |_| file.set_len(file_bytes).unwrap()), None);

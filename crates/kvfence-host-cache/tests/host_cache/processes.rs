@@ -38,7 +38,7 @@ pub fn run_churn(cache: &Arc<HostCache>, duration: Duration) -> usize {
         });
         hit_count += usize::from(block.restore(cache));
         if random.random_ratio(1, 50) {
-            cache.discard(block.get_cache_key());
+            block.discard(cache);
             cache.list_rechecks(|_| true).for_each(drop);
         }
     }

@@ -84,13 +84,9 @@ fn overhead_is_below_one_percent() {
 fn cache_holds_exactly_the_most_popular_blocks() {
     let directory = create_directory();
     let cache = open_cache(&create_settings(directory.path(), 8 * MIB));
-    let mut slot_count = 0;
-    let cold_blocks = create_blocks("a", 4096, 2048, 0);
-    wait_until("the cache is full", || {
-        slot_count = count_hits(&cache, &cold_blocks);
-        measure_allocated_bytes(directory.path()) > 8 * MIB - 32_768
-            && slot_count == count_hits(&cache, &cold_blocks)
-    });
+    // No block is refused and then returns, which would make the cache protect recent ones.
+    let slot_count = (8 * MIB - 8192) / (4096 + INDEX_BYTES_PER_SLOT);
+    fill_cache(&cache, &create_blocks("a", 4096, slot_count, 0));
     // One pass in an order that is unrelated to popularity.
     let mut blocks: Vec<_> = (0..40_000)
         .map(|index| Block::new("a", 4096, 5000 + index, (1 + index * 7919 % 40_000) as u32))

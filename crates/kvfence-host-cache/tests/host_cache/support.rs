@@ -12,11 +12,14 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::{Epoch, Generation};
-use kvfence_host_cache::{CacheKey, HostCache, Insertion, Settings, Timing};
+use kvfence_host_cache::{Admission, CacheKey, HostCache, Insertion, Settings, Timing};
 use kvfence_net::clock::read_clock;
 use tempfile::TempDir;
 
 pub const EPOCH: Epoch = Epoch { generation: Generation([7; 16]), revision: 3, incarnation: 9 };
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// The record, the buckets and the descriptor of a small block.
+pub const INDEX_BYTES_PER_SLOT: usize = 280;
 pub const MIB: usize = 1 << 20;
 
 /// A block whose bytes have the tenant's first letter in their high four bits.
@@ -64,6 +67,21 @@ impl Block {
         reader.map(|reader| reader.record_hit(&self.commit, read_clock())).is_some()
     }
 
+    pub fn discard(&self, cache: &HostCache) {
+        cache.confirm(self.get_cache_key(), None, read_clock());
+    }
+
+    pub fn begin_admission(&self, cache: &HostCache) -> Option<Admission> {
+        cache.begin_admission(self.get_cache_key(), &self.commit, read_clock())
+    }
+
+    pub fn try_admit(&self, cache: &HostCache) -> bool {
+        let Some(mut admission) = self.begin_admission(cache) else { return false };
+        self.generate_bytes().chunks(100_000).for_each(|piece| admission.write(piece));
+        admission.publish();
+        true
+    }
+
     pub fn begin_insert(&self, cache: &HostCache) -> Option<Insertion> {
         cache.begin_insert(self.get_cache_key(), &self.commit, read_clock())
     }
@@ -96,7 +114,7 @@ impl Block {
             if self.read(cache) == Some(self.generate_bytes()) {
                 return true;
             }
-            cache.discard(self.get_cache_key());
+            self.discard(cache);
         }
         self.try_insert(cache);
         false
@@ -119,7 +137,7 @@ pub fn fill_cache(cache: &HostCache, blocks: &[Block]) {
 
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
+    let deadline = Instant::now() + TIMEOUT;
     while !condition() {
         assert!(Instant::now() < deadline, "timed out until: {description}");
         sleep(Duration::from_millis(2));

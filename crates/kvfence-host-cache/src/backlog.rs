@@ -1,0 +1,132 @@
+//! The writes that restores leave to the cache's thread, and the limits of their memory and CPU time.
+//!
+//! A file's writes wait for each other and for its growth, so no restore writes to a file. At a limit, the work is
+//! dropped: a block that is needed again gets another chance.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
+
+use kvfence_net::sync::Mutex;
+use memmap2::{Advice, MmapMut};
+
+use crate::candidate::Candidate;
+use crate::reader::Hit;
+use crate::table::{Slot, Table};
+
+/// The buffers stop growing at an eighth of the cache's size, or at this size.
+const MAX_BUFFER_BYTES: u64 = 256 << 20;
+/// Bounds the jobs, and the buffers.
+const MAX_JOB_COUNT: usize = 4096;
+/// A buffer is unmapped this long after its last use, which also erases its bytes.
+const SPARE_BUFFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Blocks are accepted until the cache's thread has used its share of the CPU time up to this far in the future.
+const MAX_CPU_ADVANCE: Duration = Duration::from_secs(1);
+
+pub(crate) enum Job {
+    Insert(Candidate, MmapMut),
+    RecordHit(Arc<Table>, Slot, Hit),
+    Invalidate(Arc<Table>, Slot),
+    Notify(SyncSender<()>),
+}
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<Job>,
+    /// The label hashes of the blocks that have a buffer.
+    labels: HashSet<u64>,
+    /// Unused buffers with the time of their release, oldest first.
+    spare_buffers: VecDeque<(MmapMut, Instant)>,
+    /// The memory of the used and the spare buffers.
+    buffer_bytes: usize,
+    /// The time up to which the thread's share of the CPU time is used up.
+    charged_until: Option<Instant>,
+}
+
+/// Its lock is never held during a system call.
+pub(crate) struct Backlog {
+    max_buffer_bytes: usize,
+    state: Mutex<State>,
+}
+
+fn compute_buffer_bytes(block_bytes: usize) -> usize {
+    block_bytes.next_multiple_of(rustix::param::page_size())
+}
+
+impl Backlog {
+    pub(crate) fn new(capacity_bytes: u64) -> Self {
+        Self { max_buffer_bytes: MAX_BUFFER_BYTES.min(capacity_bytes / 8) as usize, state: Mutex::default() }
+    }
+
+    /// Returns a buffer of the size of `candidate`, unless that block has one already or a limit is reached.
+    pub(crate) fn acquire_buffer(&self, candidate: &Candidate) -> Option<MmapMut> {
+        let (hash, block_bytes) = (candidate.record.label.compute_hash(), candidate.namespace.block_bytes);
+        let (buffer_bytes, now) = (compute_buffer_bytes(block_bytes), Instant::now());
+        let mut state = self.state.lock();
+        if state.charged_until.is_some_and(|time| time > now + MAX_CPU_ADVANCE)
+            || state.labels.len() >= MAX_JOB_COUNT
+            || state.labels.contains(&hash)
+        {
+            return None;
+        }
+        if let Some(index) = state.spare_buffers.iter().rposition(|(buffer, _)| buffer.len() == block_bytes) {
+            state.labels.insert(hash);
+            return state.spare_buffers.remove(index).map(|(buffer, _)| buffer);
+        }
+        if state.buffer_bytes >= self.max_buffer_bytes {
+            return None;
+        }
+        state.labels.insert(hash);
+        state.buffer_bytes += buffer_bytes;
+        drop(state);
+        let buffer = MmapMut::map_anon(block_bytes).inspect(|buffer| _ = buffer.advise(Advice::HugePage));
+        if buffer.is_err() {
+            let mut state = self.state.lock();
+            state.labels.remove(&hash);
+            state.buffer_bytes -= buffer_bytes;
+        }
+        buffer.ok()
+    }
+
+    pub(crate) fn release_buffer(&self, candidate: &Candidate, buffer: MmapMut) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        state.labels.remove(&candidate.record.label.compute_hash());
+        state.spare_buffers.push_back((buffer, now));
+    }
+
+    /// Unmaps the buffers that have been spare for [`SPARE_BUFFER_TIMEOUT`].
+    pub(crate) fn free_spare_buffers(&self) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        let count =
+            state.spare_buffers.iter().take_while(|(_, time)| *time + SPARE_BUFFER_TIMEOUT <= now).count();
+        let buffers: Vec<_> = state.spare_buffers.drain(..count).collect();
+        state.buffer_bytes -=
+            buffers.iter().map(|(buffer, _)| compute_buffer_bytes(buffer.len())).sum::<usize>();
+        drop(state);
+    }
+
+    /// Returns whether the thread should wake. Hits can wait for its next round, until the queue is a quarter full.
+    pub(crate) fn push_job(&self, job: Job) -> bool {
+        let mut state = self.state.lock();
+        let is_urgent = !matches!(job, Job::RecordHit(..)) || state.jobs.len() >= MAX_JOB_COUNT / 4;
+        // `acquire_buffer` has limited the insertions, and a thread waits for each notification.
+        if matches!(job, Job::Insert(..) | Job::Notify(_)) || state.jobs.len() < MAX_JOB_COUNT {
+            state.jobs.push_back(job);
+        }
+        is_urgent
+    }
+
+    pub(crate) fn pop_job(&self) -> Option<Job> {
+        self.state.lock().jobs.pop_front()
+    }
+
+    /// Records work that has used up the thread's share of the CPU time for `duration`.
+    pub(crate) fn charge(&self, duration: Duration) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        state.charged_until = Some(state.charged_until.map_or(now, |time| time.max(now)) + duration);
+    }
+}
