@@ -1,8 +1,11 @@
 //! The hash index from labels to slots. Its cells are hints: the records decide, and a recheck restores a lost cell.
 
 use crate::layout::{BUCKET_BYTES, BUCKET_CELLS, SLOT_BITS};
-use crate::record::{Label, Phase};
+use crate::record::{Label, Phase, Record};
 use crate::table::{Slot, Table};
+
+/// Bounds [`Table::found_copies`], whose entries stay if their restore ends early.
+const MAX_FOUND_COPY_COUNT: usize = 1024;
 
 impl Table {
     /// Returns the offset of the bucket of `label`, and the bits above [`SLOT_BITS`] of its cell.
@@ -29,6 +32,30 @@ impl Table {
         let (offset, tag) = self.locate_bucket(&label);
         let cells = self.read_bucket(offset).into_iter().filter(move |cell| cell >> SLOT_BITS == tag);
         cells.filter_map(|cell| self.resolve_cell(cell)).filter(move |slot| slot.record.label == label)
+    }
+
+    /// Whether `label` has a complete copy, which the next [`Self::take_copy`] then need not search for.
+    pub(crate) fn remember_copy(&self, label: Label) -> bool {
+        let slot = self.find_copies(label).find(|slot| slot.record.phase == Phase::Valid);
+        let mut found_copies = self.found_copies.lock();
+        if found_copies.len() >= MAX_FOUND_COPY_COUNT {
+            found_copies.clear();
+        }
+        match slot {
+            Some(slot) => found_copies.insert(label.compute_hash(), slot),
+            None => found_copies.remove(&label.compute_hash()),
+        };
+        slot.is_some()
+    }
+
+    /// Returns a complete copy of `label` that `is_usable` accepts. If it was replaced since [`Self::remember_copy`],
+    /// its digests do not match.
+    pub(crate) fn take_copy(&self, label: Label, is_usable: impl Fn(&Record) -> bool) -> Option<Slot> {
+        let is_match = |Slot { record, .. }: &Slot| {
+            record.label == label && record.phase == Phase::Valid && is_usable(record)
+        };
+        let remembered = self.found_copies.lock().remove(&label.compute_hash());
+        remembered.filter(is_match).or_else(|| self.find_copies(label).find(is_match))
     }
 
     /// Enters `slot` into the bucket of its label. Returns false if that is full, or an earlier cell has another copy.

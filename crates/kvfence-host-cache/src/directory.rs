@@ -1,11 +1,11 @@
 //! A process's view of a cache directory, which its clients share.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
-use std::{io, process};
 
 use kvfence_core::identity::Namespace;
 use kvfence_net::sync::{Mutex, RwLock};
@@ -51,7 +51,8 @@ pub(crate) struct Directory {
     pub(crate) backlog: Backlog,
     /// Whether an insertion has asked for a file or for memory since the last round of allocation.
     pub(crate) needs_growth: AtomicBool,
-    process_id: u32,
+    /// Detects a fork without a system call.
+    fork_guard: forkguard::Guard,
     pub(crate) maintenance_thread: OnceLock<Thread>,
 }
 
@@ -65,14 +66,14 @@ impl Directory {
             policy: Mutex::default(),
             tables: RwLock::default(),
             requested_files: Mutex::default(),
-            process_id: process::id(),
+            fork_guard: forkguard::new(),
             maintenance_thread: OnceLock::new(),
         }
     }
 
     /// Whether this is a forked child's copy, which has no thread, and may have locked mutexes and reused descriptors.
     pub(crate) fn is_inherited(&self) -> bool {
-        self.process_id != process::id()
+        self.fork_guard.clone().detected_fork()
     }
 
     pub(crate) fn find_table(&self, cluster_name: &str, format: SlotFormat) -> Option<Arc<Table>> {

@@ -53,7 +53,7 @@ use kvfence_net::sync::RwLock;
 pub use reader::Reader;
 use record::{Label, Phase, Record};
 pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
-use table::{Slot, Table};
+use table::Table;
 
 /// Identifies a block on one node.
 #[derive(Clone, Copy, Debug)]
@@ -128,16 +128,14 @@ impl HostCache {
     /// Whether `cache_key` has a complete copy, of any commit. It writes nothing.
     pub fn has_copy(&self, cache_key: CacheKey<'_>) -> bool {
         let table = self.find_table(cache_key.namespace);
-        table.is_some_and(|table| {
-            table.find_copies(cache_key.to_label()).any(|slot| slot.record.phase == Phase::Valid)
-        })
+        table.is_some_and(|table| table.remember_copy(cache_key.to_label()))
     }
 
     /// Returns the copy of `cache_key` and `id`, if it is complete and has not reached its maximum age. It writes nothing.
     pub fn find_copy(&self, cache_key: CacheKey<'_>, id: CommitId) -> Option<Reader> {
         let table = self.find_table(cache_key.namespace)?;
-        let slot = table.find_copies(cache_key.to_label()).find(|Slot { record, .. }| {
-            record.phase == Phase::Valid && record.commit_id == id.0 && read_time_ms() < record.deadline_ms
+        let slot = table.take_copy(cache_key.to_label(), |record| {
+            record.commit_id == id.0 && read_time_ms() < record.deadline_ms
         })?;
         Some(Reader { directory: self.directory.clone(), table, slot })
     }

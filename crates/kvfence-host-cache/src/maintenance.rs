@@ -134,6 +134,7 @@ impl Maintenance {
             let count = table.sweep(is_in_grace_period, &mut margin);
             table.demand.decay();
             table.write_use_time();
+            table.found_copies.lock().clear();
             let is_too_small =
                 table.header.capacity_bytes < settings.capacity_bytes && table.is_used_locally.load(Relaxed);
             if is_too_small || is_unused(table, unused_timeout) {

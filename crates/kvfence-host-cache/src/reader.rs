@@ -8,14 +8,17 @@ use kvfence_core::time::Timestamp;
 use twox_hash::XxHash3_64;
 
 use crate::backlog::Job;
-use crate::clock::read_time_ms;
+use crate::clock::{add_duration, has_expired, read_time_ms};
 use crate::descriptor::{PIECE_BYTES, compute_seed};
 use crate::directory::Directory;
 use crate::record::{Phase, Record};
+use crate::settings::Timing;
 use crate::table::{Slot, Table};
 
 /// On some AMD processors the kernel's copy is several times slower if its destination is not aligned like its source.
 const BUFFER_ALIGNMENT: usize = 4096;
+/// A hit that changes the popularity and the protection time by at most an eighth is not written.
+const INSIGNIFICANT_CHANGE_DIVISOR: u32 = 8;
 
 thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; PIECE_BYTES + BUFFER_ALIGNMENT]);
@@ -82,7 +85,9 @@ impl Reader {
         };
         table.record_use();
         let hit = Hit { commit: *commit, sent_at, protected_until_ms };
-        directory.submit_job(Job::RecordHit(table, slot, hit));
+        if hit.is_significant(&slot.record, &table.timing, now_ms) {
+            directory.submit_job(Job::RecordHit(table, slot, hit));
+        }
     }
 }
 
@@ -101,6 +106,19 @@ impl Hit {
         // An answer from the same millisecond may be the later one.
         let max_deadline_ms = if answered.time_ms == record.time_ms { record.deadline_ms } else { u64::MAX };
         Record { protected_until_ms, deadline_ms: answered.deadline_ms.min(max_deadline_ms), ..answered }
+    }
+
+    /// Whether the change of `record` is worth a read and a write. A recheck would make the small changes anyway.
+    fn is_significant(&self, record: &Record, timing: &Timing, now_ms: u64) -> bool {
+        let updated = self.apply(*record);
+        let [old_protection_ms, new_protection_ms] =
+            [record, &updated].map(|record| record.protected_until_ms.saturating_sub(now_ms));
+        has_expired(record.time_ms, timing.recheck_interval / 2, now_ms)
+            || add_duration(updated.deadline_ms, timing.sweep_interval) < record.deadline_ms
+            || updated.popularity.abs_diff(record.popularity)
+                > record.popularity / INSIGNIFICANT_CHANGE_DIVISOR
+            || new_protection_ms - old_protection_ms
+                > new_protection_ms / u64::from(INSIGNIFICANT_CHANGE_DIVISOR)
     }
 
     /// Updates the record of `slot`, if it still has that copy.

@@ -3,6 +3,7 @@
 //! Nothing here waits for another process, except in the kernel for one of its writes. A process that resumes after it
 //! lost a claim can still store into the slot. That costs a miss, because readers verify the digest of each piece.
 
+use std::collections::HashMap;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -42,6 +43,8 @@ pub(crate) struct Table {
     pub(crate) file: SharedFile,
     pub(crate) timing: Timing,
     pub(crate) victims: Mutex<Victims>,
+    /// The copies that a restore has found and is about to read, by the hash of their label.
+    pub(crate) found_copies: Mutex<HashMap<u64, Slot>>,
     /// What this process asks of the directory's budget for this file.
     pub(crate) demand: Demand,
     /// Whether a client of this process has used the file.
@@ -64,6 +67,7 @@ impl Table {
             file: SharedFile::new(path.to_owned(), metadata.ino()),
             timing,
             victims: Mutex::default(),
+            found_copies: Mutex::default(),
             demand: Demand::default(),
             is_used_locally: AtomicBool::new(false),
             has_recent_use: AtomicBool::new(false),

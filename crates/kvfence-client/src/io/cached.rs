@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
+use kvfence_core::checksum::BlockHasher;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::Commit;
@@ -82,6 +83,11 @@ impl CachedRead {
     }
 
     async fn copy_blocks(self: Arc<Self>, sink: impl EventSink, copies: Vec<(usize, Commit, Reader)>) {
+        // Small blocks share their pages, so one check serves a run of them.
+        for run in copies.chunk_by(|(index, ..), (next_index, ..)| index + 1 == *next_index) {
+            let start = self.context.get_block_range(run[0].0).start;
+            self.context.memory.prefault(start..start + run.len() * self.context.block_bytes());
+        }
         let blocks: Vec<_> = copies
             .iter()
             .map(|(index, commit, reader)| (*index, self.copy_block(*index, *commit, reader)))
@@ -96,7 +102,8 @@ impl CachedRead {
     }
 
     fn copy_block(&self, index: usize, commit: Commit, reader: &Reader) -> Option<ReceivedBlock> {
-        let (cache_key, mut hasher) = (self.get_cache_key(index), self.context.begin_block(index));
+        let cache_key = self.get_cache_key(index);
+        let mut hasher = BlockHasher::new(cache_key.key);
         let is_complete = reader.read(|piece| self.context.write_piece(index, piece, &mut hasher));
         let block = is_complete.then_some(ReceivedBlock { echoed_key: *cache_key.key, commit, hasher })?;
         if block.verify(self.context.block_bytes()).is_err() {
@@ -174,7 +181,6 @@ async fn send_rechecks(
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
-    use kvfence_core::checksum::BlockHasher;
     use kvfence_core::message::CommitId;
     use kvfence_core::ring::{Generation, Member, MemberState, Ring};
     use kvfence_host_cache::Settings;

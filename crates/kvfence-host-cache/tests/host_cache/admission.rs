@@ -102,3 +102,30 @@ fn thread_of_a_restore_never_writes_to_a_file() {
     }
     assert_eq!(count_system_calls()[1], write_count);
 }
+
+#[test]
+fn cached_small_block_takes_three_reads_and_no_write() {
+    let directory = create_directory();
+    let mut settings = create_settings(directory.path(), 4 * MIB);
+    settings.timing.sweep_interval = Duration::from_secs(600);
+    let (cache, block) = (open_cache(&settings), Block::new("a", 32 << 10, 1, 100));
+    admit_block(&cache, &block);
+    let [read_count, write_count] = count_system_calls();
+    assert!(cache.has_copy(block.get_cache_key()));
+    let reader = cache.find_copy(block.get_cache_key(), block.commit.id).unwrap();
+    assert!(reader.read(|piece| piece == block.generate_bytes()));
+    reader.record_hit(&block.commit, kvfence_net::clock::read_clock());
+    assert_eq!(count_system_calls(), [read_count + 1 + 3, write_count]);
+}
+
+#[test]
+fn copy_that_another_tenant_replaces_after_its_lookup_is_a_miss() {
+    let directory = create_directory();
+    let mut settings = create_settings(directory.path(), 48 << 10);
+    settings.timing.sweep_interval = Duration::from_secs(600);
+    let (cache, block) = (open_cache(&settings), Block::new("a", 32 << 10, 1, 1));
+    admit_block(&cache, &block);
+    assert!(cache.has_copy(block.get_cache_key()));
+    admit_block(&cache, &Block::new("b", 32 << 10, 1, 2));
+    assert_eq!(block.read_and_inspect(&cache, |_| panic!("the reader got a piece")), None);
+}
