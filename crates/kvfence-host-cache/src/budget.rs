@@ -3,25 +3,34 @@
 //! While there is room, a file gets free slots ahead of its insertions. After that, memory moves from
 //! the copies of lowest priority in other files to a file that had to refuse or replace higher ones.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::{io, mem};
+use std::{io, iter, mem};
 
 use crate::clock::read_time_ms;
+use crate::file::{get_allocated_bytes, has_current_format, list_files};
+use crate::headroom::measure_file_system;
 use crate::policy::Priority;
 use crate::table::{Slot, Table};
-use crate::victims::CLAIMED;
+use crate::victims::{CLAIMED, UNALLOCATED};
 
 /// The bounds of the free slots that a file in use keeps ready.
 const MIN_RESERVE_BYTES: usize = 4 << 20;
 const MAX_RESERVE_BYTES: usize = 16 << 20;
-/// The memory that one file gets before the directory is measured again.
+/// The most memory that one file gets in a round.
 const STEP_BYTES: u64 = 16 << 20;
+/// A reservation has one slot, or the capacity divided by this. A stopped process keeps that much from other files.
+const RESERVATION_DIVISOR: u64 = 256;
 
 /// One round of allocation.
 pub(crate) struct Budget<'a> {
+    pub(crate) directory: &'a Path,
     pub(crate) tables: &'a [Arc<Table>],
     pub(crate) allocated_bytes: u64,
+    /// The reservations in other files than the one that is being served.
+    pub(crate) reserved_bytes: u64,
     pub(crate) limit_bytes: u64,
 }
 
@@ -43,7 +52,7 @@ impl<'a> Budget<'a> {
             return Ok(false);
         }
         let free_count = table.victims.lock().count_free_slots();
-        let room_bytes = self.limit_bytes.saturating_sub(self.allocated_bytes);
+        let room_bytes = self.limit_bytes.saturating_sub(self.get_used_bytes());
         if room_bytes >= slot_bytes as u64 {
             table.demand.threshold.store(0, Relaxed);
             let attempt_count = table.demand.recent_attempt_count.load(Relaxed);
@@ -76,6 +85,10 @@ impl<'a> Budget<'a> {
         Ok(self.allocate_slots(table, &thresholds)? > 0)
     }
 
+    fn get_used_bytes(&self) -> u64 {
+        self.allocated_bytes + self.reserved_bytes
+    }
+
     fn find_victim(&self, excluded: Option<&Table>, limit: Priority) -> Option<(&'a Table, Slot, Priority)> {
         let tables = self
             .tables
@@ -97,7 +110,7 @@ impl<'a> Budget<'a> {
     /// Makes room for `byte_count` bytes from slots of other files below `priority`, or frees nothing.
     /// Returns the highest priority that it evicted.
     fn free_memory(&mut self, receiver: &Table, priority: Priority, byte_count: usize) -> Option<Priority> {
-        let required_bytes = (self.allocated_bytes + byte_count as u64).saturating_sub(self.limit_bytes);
+        let required_bytes = (self.get_used_bytes() + byte_count as u64).saturating_sub(self.limit_bytes);
         let (mut victims, mut victim_bytes) = (Vec::new(), 0);
         while victim_bytes < required_bytes
             && let Some((table, slot, victim_priority)) = self.find_victim(Some(receiver), priority)
@@ -112,24 +125,80 @@ impl<'a> Budget<'a> {
                 self.release_slot(table, slot);
             }
         }
-        let has_room = self.allocated_bytes + byte_count as u64 <= self.limit_bytes;
+        let has_room = self.get_used_bytes() + byte_count as u64 <= self.limit_bytes;
         has_room.then(|| victims.last().map_or(0, |(_, _, priority)| *priority))
     }
 
-    /// Adds one free slot for each admission threshold. Returns how many the file had room for.
+    /// Adds one free slot for each admission threshold. Returns how many the file and the directory had room for.
     fn allocate_slots(&mut self, table: &Table, thresholds: &[Priority]) -> io::Result<usize> {
-        let (mut count, mut next_index) = (0, 0);
-        while let Some(&threshold) = thresholds.get(count) {
-            let index = table.victims.lock().find_unallocated(next_index);
-            if index >= table.layout.slot_count {
+        let slot_bytes = table.layout.slot_bytes as u64;
+        let batch_slot_count = (table.header.capacity_bytes / RESERVATION_DIVISOR / slot_bytes).max(1);
+        let mut count = 0;
+        for thresholds in thresholds.chunks(batch_slot_count as usize) {
+            let indexes: Vec<_> = list_unallocated_slots(table).take(thresholds.len()).collect();
+            let added_count = table
+                .run_reserved(&indexes, || self.allocate_reserved_slots(table, &indexes, thresholds))??;
+            self.allocated_bytes += added_count as u64 * slot_bytes;
+            count += added_count;
+            if added_count < thresholds.len() {
                 break;
-            }
-            next_index = index + 1;
-            if table.allocate_slot(index, threshold.try_into().unwrap_or(u32::MAX))? {
-                self.allocated_bytes += table.layout.slot_bytes as u64;
-                count += 1;
             }
         }
         Ok(count)
     }
+
+    fn allocate_reserved_slots(
+        &self,
+        table: &Table,
+        indexes: &[usize],
+        thresholds: &[Priority],
+    ) -> io::Result<usize> {
+        if indexes.is_empty() || !self.has_room(table, indexes)? {
+            return Ok(0);
+        }
+        let allocate_slot = |(&index, &threshold): (_, &Priority)| {
+            table.allocate_slot(index, threshold.try_into().unwrap_or(u32::MAX)).map(usize::from)
+        };
+        indexes.iter().zip(thresholds).map(allocate_slot).sum()
+    }
+
+    /// Whether the directory stays within its limits if the slots `indexes` of `table`, which must be reserved, and
+    /// all other reserved slots get memory.
+    fn has_room(&self, table: &Table, indexes: &[usize]) -> io::Result<bool> {
+        // A reserved slot can lose its memory after its record was read, and a reservation can end with new memory
+        // before it is seen. So the files are measured before and after the reservations.
+        let Some(earlier_bytes) = self.measure_files()? else { return Ok(false) };
+        let reserved_bytes: u64 = self
+            .tables
+            .iter()
+            .map(|other| {
+                other.measure_reserved_bytes(if other.file.inode == table.file.inode { indexes } else { &[] })
+            })
+            .sum();
+        let Some(later_bytes) = self.measure_files()? else { return Ok(false) };
+        let allocated_bytes = earlier_bytes.max(later_bytes);
+        let limit_bytes =
+            self.limit_bytes.min(measure_file_system(self.directory, allocated_bytes).limit_bytes);
+        Ok(allocated_bytes + reserved_bytes <= limit_bytes)
+    }
+
+    /// Returns the memory of the files, or `None` if one is not attached, so that its reservations are unknown.
+    fn measure_files(&self) -> io::Result<Option<u64>> {
+        let is_attached = |inode| self.tables.iter().any(|table| table.file.inode == inode);
+        let files = list_files(self.directory)?;
+        let sizes = files.iter().map(|(path, metadata)| {
+            (!has_current_format(path) || is_attached(metadata.ino())).then(|| get_allocated_bytes(metadata))
+        });
+        Ok(sizes.sum())
+    }
+}
+
+/// Returns the slots of `table` that have no memory, and corrects its victims where other processes have allocated.
+fn list_unallocated_slots(table: &Table) -> impl Iterator<Item = usize> {
+    let find_next = |start| {
+        Some(table.victims.lock().find_unallocated(start)).filter(|index| *index < table.layout.slot_count)
+    };
+    let slots = iter::successors(find_next(0), move |index| find_next(index + 1))
+        .map_while(|index| table.read_slot(index));
+    slots.filter(|slot| table.update_victims(slot, read_time_ms()) == UNALLOCATED).map(|slot| slot.index)
 }

@@ -69,7 +69,9 @@ impl Insertion {
             let part;
             (part, bytes) = bytes.split_at(bytes.len().min(PIECE_BYTES - start % PIECE_BYTES));
             self.hasher.write(part);
-            self.written_bytes = self.write_piece(start, part);
+            // If this process stops and the slot is erased, the write gives it memory again.
+            let result = self.table.run_reserved(&[self.claim.index], || self.write_piece(start, part));
+            self.written_bytes = result.ok().flatten();
             if self
                 .written_bytes
                 .is_some_and(|end| end % PIECE_BYTES == 0 || end == self.namespace.block_bytes)

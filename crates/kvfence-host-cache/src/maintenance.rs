@@ -13,7 +13,7 @@ use crate::budget::Budget;
 use crate::clock::{has_expired, read_time_ms};
 use crate::directory::{Directory, MAX_FILE_COUNT, TableMap};
 use crate::file;
-use crate::headroom::{Allowance, GrowthGuard, GrowthLock, measure_file_system, measure_memory};
+use crate::headroom::{Allowance, measure_file_system, measure_memory};
 use crate::layout::Counter;
 use crate::pages::free_file;
 use crate::policy::Margin;
@@ -26,7 +26,6 @@ const ABANDONED_FILE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Maintenance {
     tables: Vec<Arc<Table>>,
-    growth_lock: GrowthLock,
     /// The last allowance of the memory, and its time.
     memory: Option<(Allowance, Instant)>,
     allocated_bytes: u64,
@@ -38,7 +37,6 @@ impl Maintenance {
     pub(crate) fn new() -> Self {
         Self {
             tables: Vec::new(),
-            growth_lock: GrowthLock::default(),
             memory: None,
             allocated_bytes: 0,
             start_time: Instant::now(),
@@ -65,10 +63,9 @@ impl Maintenance {
     /// Creates the requested files and serves their demand. Returns whether another round should follow at once.
     pub(crate) fn run_allocation(&mut self, directory: &Directory) -> io::Result<bool> {
         self.create_directory(directory)?;
-        let Some(guard) = self.growth_lock.acquire(&directory.settings.directory) else { return Ok(true) };
         self.scan_files(directory, false)?;
         self.create_requested_files(directory)?;
-        self.allocate_memory(directory, &guard)
+        self.allocate_memory(directory)
     }
 
     /// Brings `tables` and `allocated_bytes` up to date with the directory, and removes damaged files.
@@ -192,7 +189,7 @@ impl Maintenance {
     }
 
     /// Returns whether a file gained memory.
-    fn allocate_memory(&mut self, directory: &Directory, guard: &GrowthGuard) -> io::Result<bool> {
+    fn allocate_memory(&mut self, directory: &Directory) -> io::Result<bool> {
         let (settings, now_ms) = (&directory.settings, read_time_ms());
         // The largest capacity among the attached clients applies.
         let capacities = self.tables.iter().filter_map(|table| {
@@ -206,17 +203,24 @@ impl Maintenance {
         let (memory, _) =
             *self.memory.get_or_insert_with(|| (measure_memory(self.allocated_bytes), Instant::now()));
         let mut budget = Budget {
+            directory: &settings.directory,
             tables: &self.tables,
+            reserved_bytes: 0,
             allocated_bytes: self.allocated_bytes,
             limit_bytes: limit_bytes.min(file_system.limit_bytes),
         };
         budget.trim();
         // A shortage of memory only stops growth, because the pages may be charged to another container.
-        budget.limit_bytes =
-            budget.limit_bytes.min(memory.limit_bytes).min(guard.compute_growth_limit(&file_system));
+        budget.limit_bytes = budget.limit_bytes.min(memory.limit_bytes);
         let headroom_bytes = budget.limit_bytes.saturating_sub(budget.allocated_bytes);
         let (mut has_allocated, mut is_short) = (false, headroom_bytes == 0);
-        for table in self.tables.iter().filter(|table| table.is_used_locally.load(Relaxed)) {
+        let reservations: Vec<_> =
+            self.tables.iter().map(|table| table.measure_reserved_bytes(&[])).collect();
+        let reserved_bytes: u64 = reservations.iter().sum();
+        for (table, own_bytes) in
+            self.tables.iter().zip(reservations).filter(|(table, _)| table.is_used_locally.load(Relaxed))
+        {
+            budget.reserved_bytes = reserved_bytes - own_bytes;
             is_short |= headroom_bytes < table.layout.slot_bytes as u64;
             match budget.serve_demand(table) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}

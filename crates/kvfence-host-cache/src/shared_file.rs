@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, IntoRawFd};
+use std::os::fd::IntoRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::process;
@@ -19,6 +19,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::clock::read_time_ms;
 use crate::file::open_file;
+use crate::locks::set_lock;
 
 /// The process keeps at most `RLIMIT_NOFILE` divided by this open. Other files are opened for each access.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 16;
@@ -108,33 +109,26 @@ impl SharedFile {
         operation: impl FnOnce() -> Option<T>,
     ) -> Option<T> {
         let _guard = self.thread_lock.lock();
-        let offset = ((read_time_ms() / LOCK_PERIOD_MS) << 20 | lock_index as u64) as libc::off_t;
+        // The offsets below 2^20 are those of the reservations.
+        let offset = (read_time_ms() / LOCK_PERIOD_MS + 1) << 20 | lock_index as u64;
         let result = self.access(|file| {
-            if set_lock(file, offset, libc::F_WRLCK)
+            if set_lock(file, offset..offset + 1, libc::F_WRLCK)
                 .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
             {
                 return Ok(None);
             }
             let result = operation();
-            _ = set_lock(file, offset, libc::F_UNLCK);
+            _ = set_lock(file, offset..offset + 1, libc::F_UNLCK);
             Ok(result)
         });
         result.ok()?
     }
 }
 
-/// Locks or unlocks the byte at `offset` without waiting.
-#[allow(unsafe_code, reason = "rustix has no locks of open file descriptions")]
-fn set_lock(file: &File, offset: libc::off_t, lock_type: libc::c_int) -> io::Result<()> {
-    let (l_type, l_whence) = (lock_type as libc::c_short, libc::SEEK_SET as libc::c_short);
-    let lock = libc::flock { l_type, l_whence, l_start: offset, l_len: 1, l_pid: 0 };
-    // SAFETY: the descriptor is open, and this command only reads `lock`.
-    let result = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
+
     use super::*;
 
     #[test]

@@ -14,8 +14,10 @@ use crate::directory::Directory;
 use crate::maintenance::Maintenance;
 use crate::settings::Settings;
 
-/// Admissions and growth take at most the time of the process's cores divided by this.
-const CPU_SHARE_DIVISOR: f64 = 32.0;
+/// Admissions and growth take at most the time of the process's cores divided by this, if other threads wait for a core.
+const BUSY_SHARE_DIVISOR: u32 = 32;
+/// The same if none does.
+const IDLE_SHARE_DIVISOR: u32 = 4;
 /// Jobs delay a sweep by at most this time and one job.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(10);
 const MAX_GROWTH_PAUSE: Duration = Duration::from_millis(50);
@@ -68,15 +70,14 @@ struct Worker {
     next_sweep_time: Instant,
     /// Demand that cannot be served must not keep the thread busy, so a round without growth delays the next.
     next_growth_time: Instant,
-    /// The cores that admissions and growth may use.
-    cpu_share: f64,
+    core_count: u32,
 }
 
 impl Worker {
     fn new() -> Self {
-        let (core_count, now) = (thread::available_parallelism().map_or(1, usize::from), Instant::now());
-        let cpu_share = core_count as f64 / CPU_SHARE_DIVISOR;
-        Self { maintenance: Maintenance::new(), next_sweep_time: now, next_growth_time: now, cpu_share }
+        let (core_count, now) =
+            (thread::available_parallelism().map_or(1, |count| count.get() as u32), Instant::now());
+        Self { maintenance: Maintenance::new(), next_sweep_time: now, next_growth_time: now, core_count }
     }
 
     /// Runs until the last client of `directory` is dropped.
@@ -88,12 +89,17 @@ impl Worker {
                 directory.backlog.free_spare_buffers();
                 directory.needs_growth.store(true, Relaxed);
             }
-            let start_cpu_time = read_cpu_time();
+            let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
             let has_more_jobs = self.run_jobs(&directory);
             if directory.needs_growth.load(Relaxed) {
                 self.grow(&directory);
             }
-            directory.backlog.charge((read_cpu_time() - start_cpu_time).div_f64(self.cpu_share));
+            // A thread that waits for this core gets it now, and so shows in the elapsed time.
+            thread::yield_now();
+            let cpu_time = read_cpu_time() - start_cpu_time;
+            let is_busy = start_time.elapsed() > cpu_time + cpu_time / 8;
+            let divisor = if is_busy { BUSY_SHARE_DIVISOR } else { IDLE_SHARE_DIVISOR };
+            directory.backlog.charge(cpu_time * divisor / self.core_count);
             let growth_time = directory.needs_growth.load(Relaxed).then_some(self.next_growth_time);
             let wake_time = growth_time.map_or(self.next_sweep_time, |time| time.min(self.next_sweep_time));
             drop(directory);

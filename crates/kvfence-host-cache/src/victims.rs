@@ -104,6 +104,15 @@ impl Victims {
 
     /// Returns the first unallocated slot from `start` on, which may lie behind the file's end.
     pub(crate) fn find_unallocated(&self, start: usize) -> usize {
-        start + (start..).take_while(|index| self.has_memory(*index)).count()
+        let mut index = start;
+        loop {
+            let bit_index = index % GROUP_SLOT_COUNT;
+            let allocated_count =
+                (self.get_group(index).allocated_mask >> bit_index).trailing_ones() as usize;
+            index += allocated_count;
+            if bit_index + allocated_count < GROUP_SLOT_COUNT {
+                return index;
+            }
+        }
     }
 }

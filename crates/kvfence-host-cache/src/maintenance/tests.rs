@@ -1,4 +1,4 @@
-//! Interleaves the rounds of two processes, of which one is stopped for longer than the growth lock's timeout.
+//! Interleaves the rounds of two processes, of which one is stopped.
 
 use std::path::Path;
 
@@ -48,8 +48,7 @@ impl Process {
     /// Finishes a round with the last measurement. Returns whether the file gained memory.
     fn allocate_memory(&mut self) -> bool {
         self.table.demand.recent_attempt_count.store(100, Relaxed);
-        let guard = self.maintenance.growth_lock.acquire(&self.directory.settings.directory).unwrap();
-        self.maintenance.allocate_memory(&self.directory, &guard).unwrap()
+        self.maintenance.allocate_memory(&self.directory).unwrap()
     }
 
     fn fill_cache(&mut self) {
@@ -101,9 +100,7 @@ fn process_that_directly_follows_another_starts_no_grace_period() {
     assert_eq!(table.sweep(true, &mut Margin::default()), 0);
 }
 
-/// See `journal/bugs/host-cache-size.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn process_that_resumes_after_its_measurement_does_not_exceed_the_capacity() {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let [mut stopped, mut running] = ["a", "b"].map(|name| Process::start(directory.path(), name));
@@ -111,5 +108,22 @@ fn process_that_resumes_after_its_measurement_does_not_exceed_the_capacity() {
     running.fill_cache();
     assert_eq!(count_allocated_blocks(directory.path()), 31);
     stopped.allocate_memory();
-    assert_eq!(count_allocated_blocks(directory.path()), 31, "known issue: the cache exceeds its capacity");
+    assert_eq!(count_allocated_blocks(directory.path()), 31);
+}
+
+#[test]
+fn process_that_resumes_after_its_reservation_does_not_exceed_the_capacity() {
+    // With the same cluster name, both use one file.
+    for (cluster_name, expected_count) in [("a", 31), ("b", 28)] {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [stopped, mut running] = ["a", cluster_name].map(|name| Process::start(directory.path(), name));
+        let indexes = [0, 1, 5];
+        let allocate_after_stop = || {
+            running.fill_cache();
+            assert_eq!(count_allocated_blocks(directory.path()), expected_count);
+            indexes.iter().for_each(|index| _ = stopped.table.allocate_slot(*index, 0).unwrap());
+        };
+        stopped.table.run_reserved(&indexes, allocate_after_stop).unwrap();
+        assert_eq!(count_allocated_blocks(directory.path()), 31);
+    }
 }

@@ -80,7 +80,7 @@ fn clients_that_grow_at_once_leave_half_of_a_small_file_system_and_give_memory_b
 }
 
 #[test]
-fn cache_grows_while_a_stopped_process_has_the_directory_locked_only_on_a_large_file_system() {
+fn cache_grows_while_a_stopped_process_of_an_earlier_release_has_the_directory_locked() {
     let Some((directory, _)) = get_assignment() else {
         return run_in_mount_namespace(
             "mkdir 64m 1g && for size in *; do mount -t tmpfs -o size=$size tmpfs $size; done",
@@ -93,7 +93,7 @@ fn cache_grows_while_a_stopped_process_has_the_directory_locked_only_on_a_large_
     });
     let blocks = create_blocks("a", MIB, 7, 1);
     fill_cache(&large_cache, &blocks);
-    wait_for_problem(&small_cache, &blocks[0], "its file system has");
+    fill_cache(&small_cache, &blocks);
 }
 
 #[test]
