@@ -134,9 +134,9 @@ pub fn parse_header(block: &[u8]) -> Option<(AttemptId, u8)> {
     Some((AttemptId { process_id: word as u32, sequence: (word >> 32) as u32 }, header[8]))
 }
 
-/// Whether `bytes` start like a block of the load.
-pub fn has_tenant_mark(bytes: &[u8]) -> bool {
-    bytes.get(MARK_OFFSET..).is_some_and(|rest| rest.starts_with(&MARK_MAGIC))
+/// Returns the mark of the tenant, if `bytes` start like a block of the load.
+pub fn find_tenant_mark(bytes: &[u8]) -> Option<&[u8]> {
+    bytes.get(MARK_OFFSET..MIN_BLOCK_BYTES).filter(|mark| mark.starts_with(&MARK_MAGIC))
 }
 
 /// Whether every byte of `bytes` is [`SENTINEL`].

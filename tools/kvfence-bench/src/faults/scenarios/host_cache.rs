@@ -1,5 +1,6 @@
 //! Faults of the files and the processes that share a host cache.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
@@ -8,7 +9,7 @@ use kvfence_core::credential::{Claims, Rights};
 use rand::Rng;
 
 use super::millis;
-use crate::faults::content::has_tenant_mark;
+use crate::faults::content::find_tenant_mark;
 use crate::faults::harness::{HEALTHY_HIT_RATE, Harness};
 
 const OTHER_TENANT: &str = "other";
@@ -47,8 +48,9 @@ pub fn damage_host_cache(harness: &mut Harness) -> Result<()> {
 
     for damage in [Damage::OverwriteBlocks, Damage::OverwriteStart, Damage::Truncate, Damage::Remove] {
         harness.add_note(format!("{damage:?}"));
-        let file_count = damage_files(harness, damage)?;
-        harness.require(file_count >= 2, format!("{damage:?} changed {file_count} files"));
+        let tenant_count = damage_files(harness, damage)?;
+        harness
+            .require(tenant_count >= 2, format!("{damage:?} affected the copies of {tenant_count} tenants"));
         let span = harness.run_for(millis(500));
         harness.expect_hit_rate(&format!("right after {damage:?}"), span, HEALTHY_HIT_RATE);
         let span = harness.expect_recovery(&format!("{damage:?}"))?;
@@ -57,17 +59,21 @@ pub fn damage_host_cache(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Returns the number of damaged files.
+/// Returns the number of tenants that had copies in the damaged files.
 fn damage_files(harness: &mut Harness, damage: Damage) -> Result<usize> {
-    let mut file_count = 0;
+    let mut tenant_marks = HashSet::new();
     for entry in fs::read_dir(harness.host_cache.directory())? {
         let path = entry?.path();
         let Ok(file) = File::options().read(true).write(true).open(&path) else { continue };
         if file.metadata()?.len() < DAMAGED_BYTES as u64 {
             continue;
         }
+        let blocks = list_blocks(&file)?;
+        tenant_marks.extend(blocks.iter().map(|block| block.tenant_mark.clone()));
         match damage {
-            Damage::OverwriteBlocks => flip_block_bits(&file)?,
+            Damage::OverwriteBlocks => blocks
+                .iter()
+                .try_for_each(|block| file.write_all_at(&[block.first_byte ^ 1], block.offset))?,
             Damage::OverwriteStart => {
                 let mut bytes = vec![0; DAMAGED_BYTES];
                 harness.random.fill(&mut bytes[..]);
@@ -76,18 +82,24 @@ fn damage_files(harness: &mut Harness, damage: Damage) -> Result<usize> {
             Damage::Truncate => file.set_len(DAMAGED_BYTES as u64)?,
             Damage::Remove => fs::remove_file(&path)?,
         }
-        file_count += 1;
     }
-    Ok(file_count)
+    Ok(tenant_marks.len())
 }
 
-/// Flips a bit of every block in `file`, and leaves its index intact.
-fn flip_block_bits(file: &File) -> Result<()> {
-    let mut page = [0; 4096];
+struct CachedBlock {
+    offset: u64,
+    first_byte: u8,
+    tenant_mark: Vec<u8>,
+}
+
+fn list_blocks(file: &File) -> Result<Vec<CachedBlock>> {
+    let (mut page, mut blocks) = ([0; 4096], Vec::new());
     for offset in (0..file.metadata()?.len().min(MAX_SCANNED_BYTES)).step_by(page.len()) {
-        if file.read_at(&mut page, offset)? == page.len() && has_tenant_mark(&page) {
-            file.write_all_at(&[page[0] ^ 1], offset)?;
+        if file.read_at(&mut page, offset)? == page.len()
+            && let Some(mark) = find_tenant_mark(&page)
+        {
+            blocks.push(CachedBlock { offset, first_byte: page[0], tenant_mark: mark.to_vec() });
         }
     }
-    Ok(())
+    Ok(blocks)
 }
