@@ -48,7 +48,9 @@ RESERVATION = "node/src/state/store/reservation.rs"
 PROTECTIONS: dict[str, list[Edit]] = {
     "reader-checksum": [
         Edit(ACCEPTANCE, "self.hasher.finish() != self.commit.checksum"),
-        Edit("host-cache/src/reader.rs", "XxHash3_64::oneshot_with_seed(seed, piece).to_le_bytes() != *digest"),
+        Edit(
+            "host-cache/src/reader.rs", "XxHash3_64::oneshot_with_seed(seed, piece).to_le_bytes() != *digest"
+        ),
     ],
     "node-checksum": [Edit(RESERVATION, "hasher.finish() != checksum")],
     # A complete block becomes readable when its connection closes.

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use memmap2::MmapMut;
 
-use crate::backlog::Job;
-use crate::candidate::Candidate;
+use crate::backlog::{Candidate, Job};
 use crate::directory::Directory;
 
 /// A private copy of a block that is arriving. No method accesses a file. Dropping it aborts the admission.

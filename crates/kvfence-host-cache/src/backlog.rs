@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
+use kvfence_core::identity::Namespace;
 use kvfence_net::sync::Mutex;
 use memmap2::{Advice, MmapMut};
 
-use crate::candidate::Candidate;
-use crate::reader::Hit;
+use crate::hit::Hit;
+use crate::record::Record;
 use crate::table::{Slot, Table};
 
 /// The buffers stop growing at an eighth of the cache's size, or at this size.
@@ -23,6 +24,14 @@ const MAX_JOB_COUNT: usize = 4096;
 const SPARE_BUFFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Blocks are accepted until the cache's thread has used its share of the CPU time up to this far in the future.
 const MAX_CPU_ADVANCE: Duration = Duration::from_secs(1);
+
+/// A block without a copy.
+pub(crate) struct Candidate {
+    pub(crate) cluster_name: Arc<str>,
+    pub(crate) namespace: Namespace,
+    /// The record of the complete copy.
+    pub(crate) record: Record,
+}
 
 pub(crate) enum Job {
     Insert(Candidate, MmapMut),

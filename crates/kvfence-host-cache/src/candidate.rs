@@ -2,26 +2,17 @@
 
 use std::sync::Arc;
 
-use kvfence_core::identity::Namespace;
-
+use crate::backlog::Candidate;
 use crate::clock::read_time_ms;
-use crate::descriptor::SlotFormat;
 use crate::directory::Directory;
 use crate::insertion::Insertion;
 use crate::policy::Priority;
-use crate::record::{Label, Phase, Record};
+use crate::record::{Label, Phase};
+use crate::slot_format::SlotFormat;
 use crate::table::Table;
 
 /// Concurrent writers choose the same victim, so a claim can fail.
 const MAX_CLAIM_ATTEMPT_COUNT: usize = 4;
-
-/// A block without a copy.
-pub(crate) struct Candidate {
-    pub(crate) cluster_name: Arc<str>,
-    pub(crate) namespace: Namespace,
-    /// The record of the complete copy.
-    pub(crate) record: Record,
-}
 
 /// Why a block got no slot.
 #[derive(PartialEq, Eq)]

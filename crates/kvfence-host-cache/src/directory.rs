@@ -11,9 +11,9 @@ use kvfence_core::identity::Namespace;
 use kvfence_net::sync::{Mutex, RwLock};
 
 use crate::backlog::{Backlog, Job};
-use crate::descriptor::SlotFormat;
 use crate::policy::Policy;
 use crate::settings::Settings;
+use crate::slot_format::SlotFormat;
 use crate::table::Table;
 
 /// The attached files by cluster name and slot format.

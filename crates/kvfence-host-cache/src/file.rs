@@ -9,10 +9,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{has_expired, read_time_ms};
-use crate::descriptor::SlotFormat;
 use crate::layout::{Counter, HEADER_BYTES, Layout};
 use crate::pages::free_file;
 use crate::settings::{MAX_CAPACITY_BYTES, get_default_directory, get_user_id};
+use crate::slot_format::SlotFormat;
 
 /// Changes with the layout. Clients of format 2 take a name with their prefix and the extension `new` for a
 /// temporary file. So they count it against their capacity, and remove it 10 s after its last sweep. Clients of

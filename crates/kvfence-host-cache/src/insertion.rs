@@ -7,9 +7,10 @@ use kvfence_core::identity::Namespace;
 use twox_hash::XxHash3_64;
 
 use crate::clock::{add_duration, read_time_ms};
-use crate::descriptor::{Digest, PIECE_BYTES, compute_seed};
+use crate::descriptor::compute_seed;
 use crate::directory::Directory;
 use crate::record::{Phase, Record};
+use crate::slot_format::{Digest, PIECE_BYTES};
 use crate::table::{Slot, Table};
 
 /// A claimed slot. Dropping it aborts the insertion.

@@ -5,8 +5,8 @@ use std::io;
 use bytesize::ByteSize;
 use kvfence_net::pages::HUGE_PAGE_BYTES;
 
-use crate::descriptor::SlotFormat;
 use crate::record::RECORD_BYTES;
+use crate::slot_format::SlotFormat;
 
 pub(crate) const HEADER_BYTES: usize = 1024;
 const RECORDS_OFFSET: usize = HEADER_BYTES + 64;

@@ -17,6 +17,7 @@ mod descriptor;
 mod directory;
 mod file;
 mod headroom;
+mod hit;
 mod insertion;
 mod layout;
 mod locks;
@@ -28,6 +29,7 @@ mod record;
 mod reservation;
 mod settings;
 mod shared_file;
+mod slot_format;
 mod sweep;
 mod table;
 mod thread;
@@ -38,10 +40,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 pub use admission::Admission;
-use backlog::Job;
-use candidate::Candidate;
+use backlog::{Candidate, Job};
 use clock::read_time_ms;
-use descriptor::SlotFormat;
 use directory::Directory;
 pub use directory::Status;
 pub use file::{Cleared, clear};
@@ -55,6 +55,7 @@ use kvfence_net::sync::RwLock;
 pub use reader::Reader;
 use record::{Label, Phase, Record};
 pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
+use slot_format::SlotFormat;
 use table::Table;
 
 /// Identifies a block on one node.

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use kvfence_net::run_with_blocked_signals;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::backlog::Job;
-use crate::candidate::{Candidate, Refusal};
+use crate::backlog::{Candidate, Job};
+use crate::candidate::Refusal;
 use crate::directory::Directory;
 use crate::maintenance::Maintenance;
 use crate::settings::Settings;

@@ -5,10 +5,10 @@ use std::path::Path;
 use kvfence_core::identity::Namespace;
 
 use super::*;
-use crate::descriptor::SlotFormat;
 use crate::layout::get_record_offset;
 use crate::record::{Phase, Record};
 use crate::settings::{Settings, Timing};
+use crate::slot_format::SlotFormat;
 
 const BLOCK_BYTES: u64 = 256 << 10;
 /// Has room for 31 blocks and the indexes.
