@@ -10,6 +10,8 @@ use kvfence_core::membership::PurgeScope;
 use kvfence_simulation::{Defect, Fault, HostId, Link, STORE_HOST, Settings, Violation, Workload, World};
 use support::{HOUR, SECOND};
 
+/// Two nodes can remove a third while the fourth is paused.
+const NODE_COUNT: usize = 4;
 const SEED_COUNT: u64 = 16;
 /// Enough prompts of one block to reach each node.
 const PROMPT_COUNT: u32 = 32;
@@ -29,7 +31,8 @@ struct Run {
 
 impl Run {
     fn start(seed: u64, defect: Option<Defect>) -> Self {
-        let settings = Settings { client_count: 0, stall_timeout: SECOND * 2, defect, ..Settings::new(3) };
+        let settings =
+            Settings { client_count: 0, stall_timeout: SECOND * 2, defect, ..Settings::new(NODE_COUNT) };
         let mut world = World::new(seed, settings);
         world.run_until(SECOND * 10, World::has_converged).unwrap();
         let workload =
@@ -37,7 +40,7 @@ impl Run {
         let (hosts, group) = (world.list_node_hosts(), world.add_clients(1, workload));
         world.set_load_factor(group, 0.0);
         world.run_for(SECOND * 2 + Duration::from_millis(seed * 97));
-        Self { world, client_host: hosts[2] + 1, hosts, group }
+        Self { world, client_host: hosts[NODE_COUNT - 1] + 1, hosts, group }
     }
 
     /// Runs `operation` on each prompt.
@@ -98,6 +101,28 @@ fn move_across_a_purge_is_detected() {
         run.run_calls(Operation::Restore);
     };
     check_detection(run_schedule, Defect::MoveAcrossPurge, Violation::PurgedHit);
+}
+
+/// A draining node sends blocks near the end of its last lease, and a receiver is paused until the others have removed it.
+#[test]
+fn move_after_the_removal_of_its_sender_is_detected() {
+    let run_schedule = |run: &mut Run| {
+        run.run_calls(Operation::Store);
+        let (sender, receiver, link) = (run.hosts[0], run.hosts[1], Settings::new(0).node_link);
+        let slow_link = Link { delay: Duration::from_millis(10), ..link };
+        run.world.inject_fault(Fault::SetLink(sender, slow_link));
+        run.world.inject_fault(Fault::Cut(vec![sender], run.hosts[1..].to_vec(), SECOND * 4));
+        run.world.inject_fault(Fault::Drain(sender));
+        run.world.run_for(SECOND / 2);
+        run.world.inject_fault(Fault::Cut(vec![sender], vec![STORE_HOST], HOUR));
+        let end = run.world.get_time() + SECOND * 5;
+        while run.world.get_counters().move_get_count == 0 && run.world.get_time() < end {
+            run.world.run_for(slow_link.delay / 4);
+        }
+        run.world.inject_fault(Fault::Pause(receiver, SECOND * 4));
+        run.world.run_for(SECOND * 5);
+    };
+    check_detection(run_schedule, Defect::IgnoreSenderLease, Violation::MovedAfterRemoval);
 }
 
 /// The client is paused while nodes join and take blocks, and resumes with its old ring.

@@ -73,7 +73,6 @@ fn each_defect_is_detected() {
         (Defect::ShareCacheAcrossTenants, Violation::ForeignBytes),
         (Defect::IgnoreRemainingAge, Violation::ExpiredHit),
         (Defect::ResetAgeInMove, Violation::ExpiredHit),
-        (Defect::IgnoreSenderLease, Violation::MovedAfterRemoval),
         (Defect::IgnoreSenderLease, Violation::MovedAfterLease),
         (Defect::SkipChecksumInMove, Violation::WrongBytes),
         (Defect::TreatDeclineAsPromise, Violation::LeaseAfterRemoval),
