@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use kvfence_client::state::RingOffer;
 use kvfence_client::{KeyChain, Reason, Ring};
-use kvfence_core::location::Placement;
+use kvfence_core::location::{Placement, list_block_candidates};
 use kvfence_core::message::Request;
+use kvfence_core::rendezvous::Ranking;
 use kvfence_core::ring::MemberState::{Active, Standby};
 use kvfence_core::time::Timestamp;
 use kvfence_core::write_admission::{Completion, LastPurge};
@@ -160,6 +161,28 @@ fn commit_has_the_age_of_the_oldest_copy_on_any_candidate() {
         cluster.add_blocks(index, &keys.slice(7..), HOUR);
         assert_eq!(store_and_get_age(&mut cluster, &keys), HOUR);
         assert_eq!(cluster.nodes[candidates[0]].blocks[&keys.keys()[6]], Duration::ZERO);
+    }
+}
+
+#[test]
+fn store_asks_each_node_about_many_runs_at_once() {
+    let (ring, keys) = (create_ring(1, &[Active; 12]), derive_keys(0, 80));
+    let mut cluster = start_with_max_age(&ring);
+    let get_age = |index: usize| HOUR * (index as u32 + 1);
+    for index in 0..keys.len() {
+        let block = keys.slice(index..=index);
+        let run = ring.run_layout.iterate_runs().find(|run| run.contains(&index)).unwrap();
+        let holder =
+            *list_block_candidates(&Ranking::new(&ring), &keys.keys()[run.start..=index]).last().unwrap();
+        cluster.add_blocks(holder, &block, get_age(index));
+    }
+    assert_eq!(cluster.store(&keys).prefix_blocks, keys.len());
+    for node in &cluster.nodes {
+        // A run that is granted after a later one begins a further inquiry. Each node is a candidate of about 5 runs.
+        assert!(node.requests.iter().filter(|request| matches!(request, Request::GetAges(_))).count() <= 3);
+        for (index, key) in keys.keys().iter().enumerate() {
+            assert!(node.blocks.get(key).is_none_or(|&age| age == get_age(index)), "block {index}");
+        }
     }
 }
 

@@ -252,7 +252,7 @@ impl State {
                 });
             }
             (Pending::Ages { call, indexes }, Reply::Ages(ages)) => {
-                self.update_store(call, |store, _| store.handle_ages(indexes[0], &ages, sent_at, responder));
+                self.update_store(call, |store, _| store.handle_ages(&indexes, &ages, sent_at, responder));
             }
             (Pending::Commit { call, index }, Reply::Committed { grant, outcome }) => {
                 let answer = Answer::Result(match outcome {

@@ -100,7 +100,7 @@ impl Store {
     pub(super) fn advance(&mut self, context: &mut Context) {
         while let Some(run_index) = self.blocks.pop_changed_run() {
             self.reserver.queue_run(run_index, &mut self.blocks, context);
-            self.ages.advance_run(run_index, &self.blocks, context);
+            self.ages.advance_run(run_index, &mut self.blocks, context);
             for (index, block) in
                 Vec::from_iter(self.sent_blocks.extract_if(self.blocks.get_run(run_index), |_, _| true))
             {
@@ -139,7 +139,7 @@ impl Store {
     pub(super) fn handle_failure(&mut self, awaited: &AwaitedBlocks, failure: Failure) {
         let (blocks, indexes) = (&mut self.blocks, awaited.indexes.iter().copied());
         match awaited.kind {
-            RequestKind::Ages => self.ages.handle_failure(awaited.indexes[0], failure, blocks),
+            RequestKind::Ages => self.ages.handle_failure(&awaited.indexes, failure, blocks),
             RequestKind::Reserve => {
                 indexes.for_each(|index| self.reserver.handle_failure(index, failure, blocks))
             }
@@ -190,16 +190,16 @@ impl Store {
         }
     }
 
-    /// Handles the answer to a request for the ages of the blocks from `first_index` on, which was sent at `sent_at`.
+    /// Handles the answer to a request for the ages of the blocks at `indexes`, which was sent at `sent_at`.
     pub(super) fn handle_ages(
         &mut self,
-        first_index: usize,
+        indexes: &[usize],
         ages: &[Option<Duration>],
         sent_at: Timestamp,
         responder: Responder,
     ) {
         let delay = sent_at.duration_since(self.blocks.request().started_at);
-        self.ages.record_ages(first_index, ages, delay, responder, &mut self.blocks);
+        self.ages.record_ages(indexes, ages, delay, responder, &mut self.blocks);
     }
 
     /// Handles [`Timer::Ages`] and [`Timer::Reserve`].
