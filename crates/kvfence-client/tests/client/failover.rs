@@ -1,7 +1,7 @@
 //! Calls continue at the next candidate, and report the failure of one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use kvfence_client::{Client, Outcome, Reason, Status};
@@ -123,15 +123,23 @@ fn draining_member_that_keeps_closing_its_connection_is_no_miss() {
 fn search_continues_after_a_fallback_member_that_keeps_closing_its_connection() {
     // Equal names have equal ranks, so in one of these rings `exiting` precedes `holder`.
     for is_holder_first in [false, true] {
-        let is_probed = Arc::new(AtomicBool::new(false));
-        let (exiting_flag, holder_flag) = (is_probed.clone(), is_probed.clone());
+        let probe_count = Arc::new(AtomicUsize::new(0));
+        let (exiting_count, holder_count) = (probe_count.clone(), probe_count.clone());
         let exiting = MockNode::start(move |request| {
-            exiting_flag.fetch_or(matches!(request, Request::Probe { .. }), Ordering::SeqCst);
+            exiting_count.fetch_add(matches!(request, Request::Probe { .. }).into(), Ordering::SeqCst);
             vec![Reply::RingChanged]
         });
-        // Both are asked at once, so an earlier hit would end the call before `exiting` has read its request.
+        // All are asked at once, and again only when all have answered. So the holder loses its first round too, and
+        // answers in the second once `exiting` has been asked again.
+        let (holder_entry_count, exiting_entry_count) = if is_holder_first { (1, 8) } else { (8, 1) };
+        let own_count = AtomicUsize::new(0);
         let holder = MockNode::start(move |request| {
-            wait_until(|| !matches!(request, Request::Probe { .. }) || holder_flag.load(Ordering::SeqCst));
+            if matches!(request, Request::Probe { .. }) {
+                if own_count.fetch_add(1, Ordering::SeqCst) < holder_entry_count {
+                    return vec![Reply::RingChanged];
+                }
+                wait_until(|| holder_count.load(Ordering::SeqCst) > exiting_entry_count);
+            }
             serve_hits(request)
         });
         let owner = MockNode::start(serve_misses);
@@ -139,7 +147,7 @@ fn search_continues_after_a_fallback_member_that_keeps_closing_its_connection() 
         let mut nodes = vec![(first, STANDBY), (&owner, 1)];
         nodes.extend([(others, STANDBY); 8]);
         assert_eq!(restore_blocks(&connect_to_ring(&nodes), 1).prefix_blocks, 1);
-        assert!(is_probed.load(Ordering::SeqCst));
+        assert!(probe_count.load(Ordering::SeqCst) > exiting_entry_count);
     }
 }
 

@@ -340,7 +340,7 @@ pub enum Record {
     },
     /// Nodes that a wipe or restore of the store hides may serve for this long beside the new generation.
     OutageLimit(Micros),
-    /// Like [`Record::Silence`], for the clients of one process.
+    /// Like [`Record::Silence`], for the clients of one process and for copies behind a split of their run.
     Cutoff {
         process_id: u32,
         node: String,

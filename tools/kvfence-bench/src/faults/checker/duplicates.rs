@@ -4,6 +4,8 @@
 
 use std::collections::HashMap;
 
+use kvfence_core::ring::RunLayout;
+
 use super::facts::Facts;
 use super::hits::{HitTimes, Hits, iterate_positions};
 use super::report::{Check, Report};
@@ -17,6 +19,9 @@ struct Lifetime {
     put: Span,
     /// The start of the last call that hit it.
     readable_at: Micros,
+    /// Whether it is on a target of its run's first block. A writer that is cut off from that node uses the other
+    /// target, and an offer between the two links the copies.
+    is_on_run_target: bool,
     /// The nodes that have held it.
     nodes: Vec<TextIndex>,
     /// The nodes with a hit, each with a period throughout which it had the block.
@@ -32,6 +37,15 @@ fn list_committed(store: &Call, facts: &Facts) -> impl Iterator<Item = usize> {
     let is_checked = facts.min_duplicate_count.is_some() && facts.max_ages.contains_key(&store.tenant);
     let runs = store.iterate_runs().filter(move |(run, _)| is_checked && run.status == Status::Committed);
     runs.flat_map(|(_, positions)| iterate_positions(positions))
+}
+
+/// Whether `store` used one node for the block at `position` and for the first block of its run.
+fn is_on_run_target(store: &Call, position: usize) -> bool {
+    let find_node = |position: usize| {
+        store.iterate_runs().find(|(_, positions)| positions >> position & 1 == 1).map(|(run, _)| run.node)
+    };
+    let run = RunLayout::default().iterate_runs().find(|run| run.contains(&position));
+    run.and_then(|run| find_node(run.start)) == find_node(position)
 }
 
 impl Lifetimes {
@@ -53,6 +67,7 @@ impl Lifetimes {
             self.0.entry((store.digest, position)).or_default().push(Lifetime {
                 put: store.span,
                 readable_at,
+                is_on_run_target: is_on_run_target(store, position),
                 nodes,
                 holding_spans,
             });
@@ -73,12 +88,12 @@ impl Lifetimes {
             start: store.span.start.saturating_sub(CATCH_UP_TIME),
             end: store.span.end + CATCH_UP_TIME,
         };
-        let is_silent = |node: &TextIndex| {
+        let is_silent = |copy: &Lifetime, node: &TextIndex| {
             facts.silences.iter().any(|(silent, span)| silent == node && span.overlaps(&inquiry))
-                || facts
-                    .cutoffs
-                    .iter()
-                    .any(|(id, cut_off, span)| (*id, cut_off) == (writer_id, node) && span.overlaps(&inquiry))
+                || !copy.is_on_run_target
+                    && facts.cutoffs.iter().any(|(id, cut_off, span)| {
+                        (*id, cut_off) == (writer_id, node) && span.overlaps(&inquiry)
+                    })
         };
         for position in list_committed(store, facts) {
             let copies = self.0[&(store.digest, position)].iter().filter(|copy| {
@@ -87,8 +102,11 @@ impl Lifetimes {
                 };
                 // A block that moved during the put was on one of its nodes at any time.
                 (covers_put(Span { start: copy.put.end, end: copy.readable_at })
-                    && !copy.nodes.iter().any(is_silent))
-                    || copy.holding_spans.iter().any(|(node, span)| covers_put(*span) && !is_silent(node))
+                    && !copy.nodes.iter().any(|node| is_silent(copy, node)))
+                    || copy
+                        .holding_spans
+                        .iter()
+                        .any(|(node, span)| covers_put(*span) && !is_silent(copy, node))
             });
             let Some(put) = copies.map(|copy| copy.put).min_by_key(|put| put.end) else { continue };
             report.duplicate_block_count += 1;

@@ -334,6 +334,23 @@ fn hit_on_a_duplicate_put_after_the_age_of_a_readable_copy_is_a_violation() {
             history.records.extend([Record::MinDuplicateCount(0), cutoff]);
         });
     }
+    // It does not if the first copy is on the node of its run's first block, because an offer links the two.
+    for (first_node, expected) in [(1, &[Check::DuplicatePut][..]), (0, &[])] {
+        assert_violations(expected, |history| {
+            add_duplicate(history, put_start, expiry_time + 1);
+            let present = Run {
+                block_count: 3,
+                status: Status::AlreadyPresent,
+                node: first_node,
+                ..history.store.runs[0]
+            };
+            history.store.runs.insert(0, present);
+            history.store.first_position = 0;
+            let cutoff =
+                Record::Cutoff { process_id: 1, node: "node".into(), span: create_span(put_start, 1000) };
+            history.records.extend([Record::MinDuplicateCount(0), cutoff]);
+        });
+    }
     // The silence of its former node does not, if another node had the first copy before and after the put.
     for (first_hit_start, is_violation) in [(SECOND + 2000, true), (put_start, false)] {
         let report = check_variant(|history| {
