@@ -73,6 +73,15 @@ pub struct UseHistory {
     is_used: bool,
 }
 
+/// The block that needs memory, which limits the choice of victims.
+#[derive(Clone, Copy, Debug)]
+pub enum EvictionLimit {
+    /// A new block evicts no earlier block of its own store call, without which it would be of no use.
+    Put(PutContext),
+    /// A moved block evicts no block that is more valuable.
+    Move(UseHistory),
+}
+
 /// Chooses which committed block to evict. Every call takes amortized constant time.
 pub trait EvictionPolicy: Send {
     /// Adds a committed block of `size_bytes`, less than 4 GiB. Has no effect if `id` is resident.

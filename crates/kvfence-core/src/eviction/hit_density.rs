@@ -12,6 +12,7 @@
 //! eviction its own model. The blocks' entries and the ghosts exist only once.
 
 mod migration;
+mod own_victims;
 
 use super::ghosts::Ghosts;
 use super::open_stores::{OpenStore, OpenStores};
@@ -20,7 +21,7 @@ use super::queues::Queues;
 use super::reuse_model::{CLASS_COUNT, ReuseModel, find_class};
 use super::tenants::{ModelId, Tenants};
 use super::versions::Versions;
-use super::{BlockId, EvictionPolicy, PutContext, UseHistory, UseKind};
+use super::{BlockId, EvictionLimit, EvictionPolicy, PutContext, UseKind};
 use crate::time::Timestamp;
 
 /// The density factors of chain positions from 0, 8, 16, 32, 64 and 128. A block is of use only while
@@ -236,14 +237,14 @@ impl<V> HitDensityPolicy<V> {
         Some(value)
     }
 
-    /// Returns the next block to evict, unless it is more valuable than a block with the history `limit`.
-    pub fn select_victim(&self, limit: Option<UseHistory>) -> Option<BlockId> {
+    /// Returns the next block to evict, unless `limit` excludes it.
+    pub fn select_victim(&self, limit: Option<EvictionLimit>) -> Option<BlockId> {
         self.compare_fronts(BY_CLASS, 0, &self.create_ranking(), limit)
     }
 
     /// Like [`Self::select_victim`], among the blocks whose [`VersionId::tenant`](super::VersionId::tenant) is
     /// `tenant`.
-    pub fn select_tenant_victim(&mut self, tenant: u64, limit: Option<UseHistory>) -> Option<BlockId> {
+    pub fn select_tenant_victim(&mut self, tenant: u64, limit: Option<EvictionLimit>) -> Option<BlockId> {
         let index = self.tenants.find_index(tenant)?;
         self.tenants.mark_limited(index, &self.model);
         let model = self.tenants.get_model(index).unwrap_or(&self.model);
@@ -264,16 +265,24 @@ impl<V> HitDensityPolicy<V> {
         family: usize,
         first_queue_index: usize,
         ranking: &Ranking,
-        limit: Option<UseHistory>,
+        limit: Option<EvictionLimit>,
     ) -> Option<BlockId> {
         let fronts = (0..CLASS_QUEUE_COUNT).filter_map(|queue_index| {
             let (id, (entry, _)) = self.queues.get_front(family, first_queue_index + queue_index)?;
             Some((ranking.compute_rank(entry), id))
         });
         let (rank, id) = fronts.min_by_key(|&(rank, _)| rank)?;
-        limit
-            .is_none_or(|history| rank <= ranking.compute_rank(&Entry::from_history(history, 0, self.clock)))
-            .then(|| self.find_block_of_idle_version(id).unwrap_or(id))
+        let id = self.find_block_of_idle_version(id).unwrap_or(id);
+        match limit {
+            Some(EvictionLimit::Move(history)) => {
+                (rank <= ranking.compute_rank(&Entry::from_history(history, 0, self.clock))).then_some(id)
+            }
+            Some(EvictionLimit::Put(context)) => {
+                let queue_indexes = first_queue_index..first_queue_index + CLASS_QUEUE_COUNT;
+                self.replace_own_victim(id, context, family, queue_indexes)
+            }
+            None => Some(id),
+        }
     }
 
     fn compute_age(&self, time: u64) -> u64 {

@@ -23,6 +23,10 @@ pub(super) struct OpenStore {
 pub(super) struct OpenStores([HashMap<u64, OpenStore>; 2]);
 
 impl OpenStores {
+    pub fn get(&self, store_id: u64) -> Option<OpenStore> {
+        self.0.iter().find_map(|generation| generation.get(&store_id)).copied()
+    }
+
     /// Adds `insertion` to the call with `store_id`, and returns the call's previous state. A later store of
     /// the same chain has the same id, so a call ends after `max_idle_time` without an insertion.
     pub fn record_insertion(
@@ -31,8 +35,8 @@ impl OpenStores {
         insertion: OpenStore,
         max_idle_time: u64,
     ) -> Option<OpenStore> {
-        let previous = self.0.iter().find_map(|generation| generation.get(&store_id)).copied();
-        let previous = previous
+        let previous = self
+            .get(store_id)
             .filter(|store| insertion.last_inserted_at.wrapping_sub(store.last_inserted_at) <= max_idle_time);
         if self.0[0].len() == MAX_GENERATION_LENGTH {
             self.0.swap(0, 1);

@@ -69,6 +69,14 @@ impl<E, V, const N: usize> Queues<E, V, N> {
         Some((slot.id, slot.get_content()))
     }
 
+    /// Returns at most [`SEARCH_LENGTH`] blocks from the front of a queue.
+    pub fn iterate_front(&self, family: usize, queue_index: usize) -> impl Iterator<Item = (BlockId, &E)> {
+        let front = self.ends[family].get(queue_index).and_then(|ends| self.slots.get(ends.0 as usize));
+        let slots =
+            std::iter::successors(front, move |slot| self.slots.get(slot.links[family].next as usize));
+        slots.take(SEARCH_LENGTH).map(|slot| (slot.id, &slot.entry))
+    }
+
     /// Returns the queue indexes, the entry and the value of `id`.
     pub fn get(&self, id: BlockId) -> Option<([usize; N], (&E, &V))> {
         let slot = &self.slots[self.find_slot(id)? as usize];

@@ -17,6 +17,7 @@ mod migration;
 mod partition;
 mod policies;
 mod put;
+mod quota;
 mod receipts;
 mod reservation;
 mod reservation_table;

@@ -10,7 +10,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::location::{Placement, list_targets};
 use kvfence_core::message::{
-    Batch, CommitOutcome, Purpose, Reply, Request, ReserveOutcome, ReserveRequest, Response,
+    Batch, CommitOutcome, Purpose, Reply, Request, ReservationId, ReserveOutcome, ReserveRequest, Response,
 };
 use kvfence_core::rendezvous::Ranking;
 use kvfence_local::LocalCluster;
@@ -124,15 +124,26 @@ impl NodeConnection {
 
     /// Stores a block without asking other nodes for its age.
     fn put_block(&mut self, key: BlockKey) {
+        assert_eq!(self.try_put_block(key), CommitOutcome::Committed);
+    }
+
+    /// Reserves a block, sends its data and returns the outcome of its commit.
+    pub fn try_put_block(&mut self, key: BlockKey) -> CommitOutcome {
+        let (reservation, checksum) = (self.upload_block(key), Checksum::compute(&key, &[1]));
+        let reply = self.call(Request::Commit { reservation, checksum, age: Duration::ZERO });
+        let Reply::Committed { outcome, .. } = reply else { panic!("{reply:?}") };
+        outcome
+    }
+
+    /// Reserves a block and sends its data.
+    pub fn upload_block(&mut self, key: BlockKey) -> ReservationId {
         let batch = self.create_batch(key);
         let ReserveOutcome::Granted(reservation) = self.reserve_blocks(batch) else {
             panic!("no reservation")
         };
         self.1.sender.queue(0, &Request::Data { reservation }, 1);
         self.0.block_on(self.1.sender.send_payload(&[&[1]])).unwrap();
-        let checksum = Checksum::compute(&key, &[1]);
-        let reply = self.call(Request::Commit { reservation, checksum, age: Duration::ZERO });
-        assert!(matches!(reply, Reply::Committed { outcome: CommitOutcome::Committed, .. }), "{reply:?}");
+        reservation
     }
 
     fn fetch_age(&mut self, key: BlockKey) -> Option<Duration> {

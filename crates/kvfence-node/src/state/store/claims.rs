@@ -1,12 +1,13 @@
 //! Which writers may commit each key that is being written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kvfence_core::eviction::BlockId;
 use kvfence_core::first_child::FirstChild;
+use kvfence_core::message::Refusal;
 use kvfence_core::time::Timestamp;
 
 use super::age::AgeOrigin;
@@ -22,7 +23,8 @@ const EXCLUSIVE_PERIOD: Duration = Duration::from_millis(900);
 
 /// The holder of an open put, which another thread can abort.
 pub(super) trait Abortable: Send + Sync {
-    fn abort(&self);
+    /// Releases the put, whose commit then gets `refusal`.
+    fn abort(&self, refusal: Refusal);
     /// Erases the bytes of removed blocks that the writer has not overwritten yet.
     fn erase_stale_bytes(&self);
 }
@@ -32,7 +34,7 @@ pub(super) type PutHandle = Weak<dyn Abortable>;
 /// Aborts the put in `slot`, if it is still open. The caller must not hold the store's lock.
 pub(super) fn abort_put(slot: PutHandle) {
     if let Some(slot) = slot.upgrade() {
-        slot.abort();
+        slot.abort(Refusal::UnknownReservation);
     }
 }
 
@@ -49,6 +51,13 @@ impl Progress {
     }
 }
 
+/// A block's position within a store call.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct StorePosition {
+    pub(super) store_id: u64,
+    pub(super) position: u32,
+}
+
 struct Claim {
     partition: Arc<Partition>,
     check: TargetCheck,
@@ -56,6 +65,8 @@ struct Claim {
     created_at: Timestamp,
     progress: Arc<Progress>,
     slot: PutHandle,
+    /// Set once the claim counts towards a quota.
+    charged_position: Option<StorePosition>,
 }
 
 impl Claim {
@@ -75,11 +86,15 @@ struct KeyClaims {
 /// The claims by block id. A reservation whose claim is gone cannot commit. Methods that take a claim
 /// from its writer return its slot, so that the caller can abort the put outside its lock.
 #[derive(Default)]
-pub(super) struct ClaimTable(BTreeMap<BlockId, KeyClaims>);
+pub(super) struct ClaimTable {
+    by_id: BTreeMap<BlockId, KeyClaims>,
+    /// The `charged_position` of each claim that has one.
+    charged_positions: BTreeSet<(StorePosition, BlockId)>,
+}
 
 impl ClaimTable {
     fn get_claims(&self, id: BlockId) -> &[Claim] {
-        self.0.get(&id).map_or(&[], |entry| &entry.claims)
+        self.by_id.get(&id).map_or(&[], |entry| &entry.claims)
     }
 
     /// Whether a writer in its exclusive period keeps a new one out.
@@ -95,12 +110,12 @@ impl ClaimTable {
 
     /// Returns the check by which each claim was granted.
     pub(super) fn iterate_checks(&self) -> impl Iterator<Item = TargetCheck> {
-        self.0.values().flat_map(|entry| &entry.claims).map(|claim| claim.check)
+        self.by_id.values().flat_map(|entry| &entry.claims).map(|claim| claim.check)
     }
 
     /// Returns the first child of a key that has a claim.
     pub(super) fn get_first_child(&mut self, id: BlockId) -> Option<&mut FirstChild> {
-        self.0.get_mut(&id).map(|entry| &mut entry.first_child)
+        self.by_id.get_mut(&id).map(|entry| &mut entry.first_child)
     }
 
     /// Removes the claim that has been inactive for longest, if it is stalled.
@@ -110,6 +125,24 @@ impl ClaimTable {
         let (progress, slot) = (claim.progress.clone(), claim.slot.clone());
         self.remove(id, &progress);
         Some(slot)
+    }
+
+    /// Records that a claim counts towards a quota.
+    pub(super) fn record_charge(&mut self, id: BlockId, progress: &Arc<Progress>, position: StorePosition) {
+        let mut claims = self.by_id.get_mut(&id).into_iter().flat_map(|entry| &mut entry.claims);
+        if let Some(claim) = claims.find(|claim| Arc::ptr_eq(&claim.progress, progress)) {
+            claim.charged_position = Some(position);
+            self.charged_positions.insert((position, id));
+        }
+    }
+
+    /// Returns the position and the slot of the deepest charged claim behind `position` in the same store call.
+    pub(super) fn find_deepest_charge(&self, position: StorePosition) -> Option<(u32, PutHandle)> {
+        let end = (StorePosition { position: u32::MAX, ..position }, BlockId::MAX);
+        let &(deepest, id) =
+            self.charged_positions.range(..=end).next_back().filter(|entry| entry.0 > position)?;
+        let claim = self.get_claims(id).iter().find(|claim| claim.charged_position == Some(deepest));
+        claim.map(|claim| (deepest.position, claim.slot.clone()))
     }
 
     /// Whether the key takes no further claim.
@@ -128,33 +161,47 @@ impl ClaimTable {
     ) -> Arc<Progress> {
         let progress = Arc::new(Progress(AtomicU64::new(0)));
         progress.record(now);
-        let claim = Claim { partition, check, age_origin, created_at: now, progress: progress.clone(), slot };
-        self.0.entry(id).or_default().claims.push(claim);
+        let claim = Claim {
+            partition,
+            check,
+            age_origin,
+            created_at: now,
+            progress: progress.clone(),
+            slot,
+            charged_position: None,
+        };
+        self.by_id.entry(id).or_default().claims.push(claim);
         progress
     }
 
     /// Removes a claim. Returns the key's first child if the claim was still there.
     pub(super) fn remove(&mut self, id: BlockId, progress: &Arc<Progress>) -> Option<FirstChild> {
-        let KeyClaims { claims, first_child } = self.0.get_mut(&id)?;
-        claims.remove(claims.iter().position(|claim| Arc::ptr_eq(&claim.progress, progress))?);
+        let KeyClaims { claims, first_child } = self.by_id.get_mut(&id)?;
+        let claim = claims.remove(claims.iter().position(|claim| Arc::ptr_eq(&claim.progress, progress))?);
+        claim.charged_position.inspect(|&position| _ = self.charged_positions.remove(&(position, id)));
         let first_child = *first_child;
         if claims.is_empty() {
-            self.0.remove(&id);
+            self.by_id.remove(&id);
         }
         Some(first_child)
     }
 
     /// Returns the slots of the claims that are at least `min_age` old.
     pub(super) fn list_slots(&self, min_age: Duration, now: Timestamp) -> Vec<PutHandle> {
-        let claims = self.0.values().flat_map(|entry| &entry.claims);
+        let claims = self.by_id.values().flat_map(|entry| &entry.claims);
         claims.filter(|claim| now >= claim.created_at + min_age).map(|claim| claim.slot.clone()).collect()
     }
 
     /// Removes the claims of purged partitions.
     pub(super) fn revoke_purged(&mut self) -> Vec<PutHandle> {
         let mut slots = Vec::new();
-        self.0.retain(|_, KeyClaims { claims, .. }| {
-            slots.extend(claims.extract_if(.., |claim| claim.partition.is_purged()).map(|claim| claim.slot));
+        self.by_id.retain(|&id, KeyClaims { claims, .. }| {
+            for claim in claims.extract_if(.., |claim| claim.partition.is_purged()) {
+                claim
+                    .charged_position
+                    .inspect(|&position| _ = self.charged_positions.remove(&(position, id)));
+                slots.push(claim.slot);
+            }
             !claims.is_empty()
         });
         slots

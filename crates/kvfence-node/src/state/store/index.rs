@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseHistory, UseKind};
+use kvfence_core::eviction::{BlockId, EvictionLimit, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::state::WriteCause;
@@ -29,13 +29,16 @@ pub struct Usage {
     pub committed_bytes: usize,
     /// The memory of the open reservations.
     pub reserved_bytes: usize,
+    /// The part of `reserved_bytes` that is not yet allocated, and so does not count towards a quota.
+    #[serde(skip)]
+    pub deferred_bytes: usize,
     /// The memory of purged blocks that is not yet released.
     pub purged_bytes: usize,
 }
 
 impl Usage {
     pub(super) fn count_held_bytes(&self) -> usize {
-        self.committed_bytes + self.reserved_bytes + self.purged_bytes
+        self.committed_bytes + self.reserved_bytes - self.deferred_bytes + self.purged_bytes
     }
 }
 
@@ -192,6 +195,14 @@ impl Index {
         partition
     }
 
+    /// Begins or ends the deferral of a reservation's memory.
+    pub(super) fn set_deferred(&mut self, partition: &Partition, is_deferred: bool) {
+        self.update_usage(partition, |usage| match is_deferred {
+            true => usage.deferred_bytes += partition.footprint,
+            false => usage.deferred_bytes -= partition.footprint,
+        });
+    }
+
     pub(super) fn remove_reservation(&mut self, partition: &Partition) {
         self.get_partition_blocks(partition.id).reservation_count -= 1;
         self.update_usage(partition, |usage| usage.reserved_bytes -= partition.footprint);
@@ -333,8 +344,8 @@ impl Index {
     }
 
     /// Removes a purged block, a copy that a target holds too, or else the policy's next victim among all blocks,
-    /// unless that is more valuable than a block with the history `limit`.
-    pub(super) fn evict(&mut self, limit: Option<UseHistory>) -> Option<Arc<CommittedBlock>> {
+    /// unless `limit` excludes that.
+    pub(super) fn evict(&mut self, limit: Option<EvictionLimit>) -> Option<Arc<CommittedBlock>> {
         self.remove_purged().or_else(|| {
             self.remove(self.receipts.find_redundant_copy(None).or_else(|| self.blocks.select_victim(limit))?)
         })
@@ -344,7 +355,7 @@ impl Index {
     pub(super) fn evict_from_tenant(
         &mut self,
         partition: &Partition,
-        limit: Option<UseHistory>,
+        limit: Option<EvictionLimit>,
     ) -> Option<Arc<CommittedBlock>> {
         let tenant = partition.version.tenant;
         let id = match self.tenants.get(&partition.namespace.tenant)?.purged_partitions.first() {

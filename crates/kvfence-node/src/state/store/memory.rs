@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kvfence_core::eviction::{BlockId, UseHistory};
+use kvfence_core::eviction::{BlockId, EvictionLimit};
 
 use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
 use crate::arena::{Allocation, PAGE_BYTES, compute_footprint};
@@ -18,21 +18,19 @@ const MAX_EMPTY_ATTEMPTS: usize = 4;
 
 /// What one reservation may evict.
 struct EvictionBudget {
-    /// It evicts no block that is more valuable than one with this history.
-    limit: Option<UseHistory>,
+    limit: Option<EvictionLimit>,
     /// The number of its victims whose memory readers still hold.
     pinned_count: usize,
 }
 
 impl BlockStore {
     /// Allocates a block's memory. If bytes are lacking it evicts, and if only whole pages are
-    /// lacking it compacts, so that a change of the block size evicts no more than it needs. See
-    /// [`EvictionBudget::limit`] for `limit`.
+    /// lacking it compacts, so that a change of the block size evicts no more than it needs.
     pub(super) fn allocate(
         &self,
         byte_count: usize,
         id: BlockId,
-        limit: Option<UseHistory>,
+        limit: Option<EvictionLimit>,
     ) -> Option<Allocation> {
         let arena = &self.context.arena;
         let mut budget = EvictionBudget { limit, pinned_count: 0 };

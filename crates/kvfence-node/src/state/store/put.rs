@@ -15,7 +15,7 @@ use super::age::AgeOrigin;
 use super::block::BlockName;
 use super::block_store::{BlockStore, State};
 use super::claims::{PutHandle, abort_put};
-use super::reservation::{BlockSource, ClaimGuard, OpenPut, PutSlot, Reservation};
+use super::reservation::{BlockSource, ClaimGuard, ClaimStage, OpenPut, PutSlot, Reservation};
 use super::ring_view::TargetCheck;
 use crate::arena::compute_footprint;
 
@@ -131,19 +131,12 @@ impl BlockStore {
     ) -> Result<Reservation, NotReserved> {
         // Each further attempt follows the removal of a claim.
         loop {
-            let slot = Arc::default();
+            let slot = Arc::new(PutSlot::new(Err(Refusal::UnknownReservation)));
             let result = self
                 .claim_key(name, (check, age_origin), &source, Arc::<PutSlot>::downgrade(&slot), now)
-                .and_then(|claim| {
-                    let memory = self.allocate(name.namespace.block_bytes, name.id, source.get_history());
-                    let memory = memory.ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
-                    Ok(Reservation::new(
-                        slot,
-                        OpenPut { memory, claim, written_bytes: 0 },
-                        source,
-                        age_origin,
-                        now,
-                    ))
+                .and_then(|mut claim| {
+                    let memory = self.allocate_at_grant(&mut claim)?;
+                    Ok(Reservation::new(slot, OpenPut { memory, claim, written_bytes: 0 }, age_origin, now))
                 });
             if matches!(result, Ok(_) | Err(NotReserved::AlreadyPresent | NotReserved::NotTarget)) {
                 return result;
@@ -158,7 +151,7 @@ impl BlockStore {
         }
     }
 
-    /// Checks the limits, enforces the tenant's quota and counts the block as reserved.
+    /// Checks the limits, and counts the block as reserved.
     fn claim_key(
         self: &Arc<Self>,
         name: &BlockName,
@@ -184,8 +177,6 @@ impl BlockStore {
             _ => NotReserved::Refused,
         };
 
-        // Declared before the lock guard, so dropped after it.
-        let mut victims = Vec::new();
         let mut state = self.state.lock();
         let check = state.ring_view.renew_check(check).ok_or(NotReserved::NotTarget)?;
         if state.has_copy(name, now) {
@@ -199,23 +190,13 @@ impl BlockStore {
             return Err(NotReserved::Refused(Refusal::OutOfMemory));
         } else if index.get_total_usage().reserved_bytes + footprint > reserved_limit_bytes {
             return Err(create_limit_error(Refusal::OutOfMemory));
-        } else if exceeds_quota(index.get_tenant_usage(tenant).reserved_bytes + footprint) {
+        } else if exceeds_quota(footprint) {
             return Err(create_limit_error(Refusal::QuotaExceeded));
         } else if index.get_tenant_usage(tenant).reserved_bytes + footprint > tenant_limit_bytes {
             return Err(create_limit_error(Refusal::OutOfMemory));
         }
         let partition = index.add_reservation(name.namespace, &self.context);
-        // The excess over a lowered quota is left to the maintenance.
-        let mut evicted_bytes = 0;
-        while evicted_bytes < footprint && exceeds_quota(index.get_tenant_usage(tenant).count_held_bytes()) {
-            let Some(victim) = index.evict_from_tenant(&partition, source.get_history()) else {
-                index.remove_reservation(&partition);
-                return Err(NotReserved::Refused(Refusal::QuotaExceeded));
-            };
-            self.context.counters.quota_evictions.inc_by((!victim.partition.is_purged()).into());
-            evicted_bytes += victim.partition.footprint;
-            victims.push(victim);
-        }
+        index.set_deferred(&partition, true);
         Ok(ClaimGuard {
             store: self.clone(),
             id: name.id,
@@ -224,7 +205,8 @@ impl BlockStore {
             check,
             partition,
             reserved_at: index.get_policy().clock(),
-            is_committed: false,
+            source: *source,
+            stage: ClaimStage::Deferred,
         })
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::checksum::{BlockHasher, Checksum};
-use kvfence_core::eviction::{BlockId, PutContext, UseHistory, UseKind};
+use kvfence_core::eviction::{BlockId, EvictionLimit, PutContext, UseKind};
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{CommitId, CommitOutcome, Refusal};
 use kvfence_core::popularity::Popularity;
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::age::AgeOrigin;
 use super::block::CommittedBlock;
 use super::block_store::{BlockStore, State};
-use super::claims::{Abortable, Progress};
+use super::claims::{Abortable, Progress, StorePosition};
 use super::index::Insertion;
 use super::partition::Partition;
 use super::ring_view::TargetCheck;
@@ -33,13 +33,22 @@ pub(super) enum BlockSource {
 }
 
 impl BlockSource {
-    /// Returns the history of a moved block, which evicts no block that is more valuable.
-    pub(super) fn get_history(&self) -> Option<UseHistory> {
-        match self {
-            Self::Writer(_) | Self::NodeToDisk(_) => None,
-            Self::Node(metadata) => Some(metadata.history),
+    /// With `has_disk`, the blocks that a writer evicts are on their way to a drive, so its store call loses none.
+    pub(super) fn get_eviction_limit(&self, has_disk: bool) -> Option<EvictionLimit> {
+        match *self {
+            Self::Writer(context) => (!has_disk).then_some(EvictionLimit::Put(context)),
+            Self::Node(metadata) => Some(EvictionLimit::Move(metadata.history)),
+            Self::NodeToDisk(_) => None,
         }
     }
+}
+
+/// How a claim counts towards its tenant's quota.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ClaimStage {
+    Deferred,
+    Charged,
+    Committed,
 }
 
 /// A writer's entry in the store's claim table, which is removed on drop.
@@ -52,14 +61,26 @@ pub(super) struct ClaimGuard {
     pub(super) check: TargetCheck,
     /// The eviction policy's time.
     pub(super) reserved_at: u64,
-    pub(super) is_committed: bool,
+    pub(super) source: BlockSource,
+    pub(super) stage: ClaimStage,
+}
+
+impl ClaimGuard {
+    /// Returns `None` unless the block is part of a store call with known positions.
+    pub(super) fn find_store_position(&self) -> Option<StorePosition> {
+        let BlockSource::Writer(PutContext { store_id, position, .. }) = self.source else { return None };
+        Some(StorePosition { store_id: store_id?, position })
+    }
 }
 
 impl Drop for ClaimGuard {
     fn drop(&mut self) {
-        if !self.is_committed {
+        if self.stage != ClaimStage::Committed {
             let mut state = self.store.state.lock();
             state.claims.remove(self.id, &self.progress);
+            if self.stage == ClaimStage::Deferred {
+                state.index.set_deferred(&self.partition, false);
+            }
             state.index.remove_reservation(&self.partition);
         }
     }
@@ -67,25 +88,32 @@ impl Drop for ClaimGuard {
 
 /// The memory and the claim of a put. Dropping it aborts the put.
 pub(super) struct OpenPut {
+    /// `None` until the first byte, if the tenant has a quota, and for good if the key was committed before that byte.
     // Fields drop in this order, so the memory is free before the store stops counting it.
-    pub(super) memory: Allocation,
+    pub(super) memory: Option<Allocation>,
     pub(super) claim: ClaimGuard,
     pub(super) written_bytes: usize,
 }
 
-/// Holds an [`OpenPut`] until its commit or abort. A write holds the lock while it copies, so an
-/// abort by another thread takes the memory only between writes.
-pub(super) type PutSlot = Mutex<Option<OpenPut>>;
+/// Holds an [`OpenPut`] until its commit or abort, and then the reason for refusing its commit. A write holds the lock
+/// while it copies, so an abort by another thread takes the memory only between writes.
+pub(super) type PutSlot = Mutex<Result<OpenPut, Refusal>>;
+
+/// Takes the put out of `slot`, and leaves `refusal` there.
+fn take_put(slot: &mut Result<OpenPut, Refusal>, refusal: Refusal) -> Result<OpenPut, Refusal> {
+    slot.as_ref().map_err(|&earlier_refusal| earlier_refusal)?;
+    std::mem::replace(slot, Err(refusal))
+}
 
 impl Abortable for PutSlot {
-    fn abort(&self) {
-        let put = self.lock().take();
-        drop(put);
+    fn abort(&self, refusal: Refusal) {
+        let mut slot = self.lock();
+        drop(take_put(&mut slot, refusal));
     }
 
     fn erase_stale_bytes(&self) {
-        if let Some(put) = &mut *self.lock() {
-            put.memory.erase_stale_bytes(put.written_bytes);
+        if let Ok(OpenPut { memory: Some(memory), written_bytes, .. }) = &mut *self.lock() {
+            memory.erase_stale_bytes(*written_bytes);
         }
     }
 }
@@ -93,11 +121,10 @@ impl Abortable for PutSlot {
 /// A block that is being written. Dropping it aborts the put. If the store aborts the put first,
 /// later writes are discarded and the commit is refused.
 pub struct Reservation {
-    slot: Arc<PutSlot>,
+    pub(super) slot: Arc<PutSlot>,
     progress: Arc<Progress>,
     epoch: Epoch,
     byte_count: usize,
-    source: BlockSource,
     granted_at: Timestamp,
     /// The age of a new block begins at the grant at the latest, so that it is no younger than a copy which is
     /// committed on another node during the upload.
@@ -110,14 +137,14 @@ impl Reservation {
     pub(super) fn new(
         slot: Arc<PutSlot>,
         put: OpenPut,
-        source: BlockSource,
         age_origin: AgeOrigin,
         granted_at: Timestamp,
     ) -> Self {
         let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
-        let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.key)));
-        *slot.lock() = Some(put);
-        Self { slot, progress, epoch, byte_count, source, granted_at, age_origin, hasher }
+        let (byte_count, hasher) =
+            (put.claim.partition.namespace.block_bytes, Some(BlockHasher::new(&put.claim.key)));
+        *slot.lock() = Ok(put);
+        Self { slot, progress, epoch, byte_count, granted_at, age_origin, hasher }
     }
 
     /// The epoch that granted this reservation.
@@ -138,16 +165,19 @@ impl Reservation {
     /// Appends the next piece of the block.
     pub fn write(&mut self, bytes: &[u8]) {
         self.hasher.take_if(|hasher| hasher.byte_count() + bytes.len() > self.byte_count);
+        if self.count_missing_bytes() == self.byte_count && !bytes.is_empty() {
+            self.allocate_deferred_memory();
+        }
         let Some(hasher) = &mut self.hasher else { return };
         match &mut *self.slot.lock() {
-            Some(put) => {
-                put.memory.write_with(put.written_bytes, bytes, |destination, source| {
+            Ok(OpenPut { memory: Some(memory), written_bytes, .. }) => {
+                memory.write_with(*written_bytes, bytes, |destination, source| {
                     copy_and_hash(destination, source, hasher)
                 });
-                put.written_bytes += bytes.len();
+                *written_bytes += bytes.len();
             }
             // Discarded bytes count too, so that `count_missing_bytes` reaches 0 after an abort.
-            None => hasher.update(bytes),
+            _ => hasher.update(bytes),
         }
     }
 
@@ -174,16 +204,19 @@ impl Reservation {
     /// Makes the block readable if it is complete, matches `checksum` and is the key's first commit.
     /// The caller checks the lease first.
     pub fn commit(self, checksum: Checksum, now: Timestamp) -> CommitOutcome {
-        let Some(OpenPut { mut memory, mut claim, .. }) = self.slot.lock().take() else {
-            return CommitOutcome::Refused(Refusal::UnknownReservation);
+        // An abort waits for the commit, so that the claim is gone when it returns.
+        let mut slot = self.slot.lock();
+        let (mut claim, mut memory) = match take_put(&mut slot, Refusal::UnknownReservation) {
+            Ok(put) => (put.claim, put.memory),
+            Err(refusal) => return CommitOutcome::Refused(refusal),
         };
         match self.hasher.filter(|hasher| hasher.byte_count() == self.byte_count) {
             None => CommitOutcome::Refused(Refusal::LengthMismatch),
             Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
             Some(_) => {
-                memory.finish_writing();
+                memory.iter_mut().for_each(Allocation::finish_writing);
                 let store = claim.store.clone();
-                store.publish(&mut claim, (memory, checksum), (&self.source, self.age_origin), now)
+                store.publish(&mut claim, (memory, checksum), self.age_origin, now)
             }
         }
     }
@@ -194,8 +227,8 @@ impl BlockStore {
     fn publish(
         &self,
         claim: &mut ClaimGuard,
-        (memory, checksum): (Allocation, Checksum),
-        (source, age_origin): (&BlockSource, AgeOrigin),
+        (memory, checksum): (Option<Allocation>, Checksum),
+        age_origin: AgeOrigin,
         now: Timestamp,
     ) -> CommitOutcome {
         let name = self.create_name(&claim.partition.namespace, &claim.key);
@@ -211,13 +244,14 @@ impl BlockStore {
                 state.ring_view.renew_check(claim.check)
             };
             let Some(check) = check else { return CommitOutcome::Refused(Refusal::UnknownReservation) };
-            state.confirm_duplicate(name.id, check, source, is_valid.then_some(age_origin));
+            state.confirm_duplicate(name.id, check, &claim.source, is_valid.then_some(age_origin));
             return CommitOutcome::AlreadyPresent;
         }
         let Some(first_child) = first_child.filter(|_| is_valid) else {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         };
-        let (metadata, insertion) = match *source {
+        let Some(memory) = memory else { return CommitOutcome::Refused(Refusal::UnknownReservation) };
+        let (metadata, insertion) = match claim.source {
             BlockSource::Writer(context) => (
                 BlockMetadata::default(),
                 Insertion::Put(PutContext { reserved_at: Some(claim.reserved_at), ..context }),
@@ -239,7 +273,7 @@ impl BlockStore {
         };
         let displaced = state.index.insert(claim.id, block, insertion);
         state.record_acceptance(claim.id, claim.check);
-        claim.is_committed = true;
+        claim.stage = ClaimStage::Committed;
         drop((state, displaced));
         CommitOutcome::Committed
     }

@@ -2,6 +2,7 @@ mod chains;
 mod erasure;
 mod migration;
 mod policies;
+mod quotas;
 mod runs;
 mod versions;
 

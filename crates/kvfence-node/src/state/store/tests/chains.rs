@@ -9,6 +9,7 @@ use super::*;
 const BLOCK_BYTES: usize = 4096;
 const CHAIN_FIRST_NUMBER: u64 = 1 << 20;
 
+/// Returns the reservations before the first refusal.
 fn reserve_run(
     store: &Arc<BlockStore>,
     first_number: u64,
@@ -22,7 +23,7 @@ fn reserve_run(
         .unwrap()
         .results
         .into_iter()
-        .map(Result::unwrap)
+        .map_while(Result::ok)
         .collect()
 }
 
