@@ -177,8 +177,6 @@ def test_untested_model_type_needs_the_operators_statement(create_config, tmp_pa
 @pytest.mark.parametrize(
     ("route", "stages", "arguments", "cause"),
     [
-        (DIRECT, [["mla"]], {}, "'MLA'.*use KvfenceOffloadingConnector"),
-        (DIRECT, [["full"], ["full"]], {"pipeline_parallel_size": 2}, "pipeline_parallel_size is 2"),
         (DIRECT, [["full"]], {"speculative_config": setup.NGRAM}, "speculative_config.method is 'ngram'"),
         (
             OFFLOADING,
@@ -487,10 +485,28 @@ def test_replaced_draft_model_misses(create_config, tmp_path, method):
 
 
 @requires_offloading
-@pytest.mark.parametrize("route", [OFFLOADING])
 def test_other_pipeline_split_misses(create_config):
     config = create_config(pipeline_parallel_size=2)
     first_split, second_split = [["full"], ["full", "full"]], [["full", "full"], ["full"]]
     assert count_hit_tokens(config, stages=first_split) == 0
     assert count_hit_tokens(config, stages=second_split) == 0
     assert count_hit_tokens(config, stages=first_split) == ALL_TOKENS
+
+
+@requires_offloading
+@pytest.mark.parametrize("route", [DIRECT])
+def test_stage_shares_no_block_with_one_behind_another_stage(create_config, monkeypatch):
+    def count_committed_blocks(first_stage_weights):
+        digests = iter([first_stage_weights, "last"])
+        monkeypatch.setattr("kvfence.adapters.vllm.identity._hash_weights", lambda _: next(digests))
+        with Engine(create_config(pipeline_parallel_size=2), [["full"], ["full"]]) as engine:
+            engine.run_prompt(PROMPT)
+        labels = {"engine": "0", "operation": "store", "status": "committed"}
+        return engine.collect_metrics().get_sample_value("vllm:kvfence_blocks_total", labels)
+
+    block_count = 2 * ALL_TOKENS // setup.BLOCK_TOKENS
+    assert [count_committed_blocks(each) for each in ("first", "other", "first")] == [
+        block_count,
+        block_count,
+        None,
+    ]

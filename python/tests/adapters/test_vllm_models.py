@@ -23,6 +23,9 @@ LINEAR = {"linear_num_key_heads": 2, "linear_num_value_heads": 2}
 LINEAR |= {"linear_key_head_dim": 64, "linear_value_head_dim": 64}
 LINEAR |= {"num_experts": 4, "num_experts_per_tok": 2}
 LINEAR |= {"moe_intermediate_size": 64, "shared_expert_intermediate_size": 64}
+# The CPU's kernel needs the sizes of the real model.
+LATENT = {"kv_lora_rank": 512, "qk_rope_head_dim": 64, "qk_nope_head_dim": 128, "v_head_dim": 128}
+LATENT |= {"first_k_dense_replace": 2}
 WINDOW = {"sliding_window": 100, "layer_types": ["sliding_attention", "full_attention"]}
 
 
@@ -70,6 +73,8 @@ def generate_and_clear(engine, prompt=PROMPT, **arguments):
         pytest.param(OFFLOADING, "llama", {}, {"kv_cache_dtype": "fp8"}, id="fp8"),
         pytest.param(OFFLOADING, "llama", {}, {"tensor_parallel_size": 2}, id="tensor_parallel"),
         pytest.param(OFFLOADING, "llama", {}, {"pipeline_parallel_size": 2}, id="pipeline_parallel"),
+        pytest.param(DIRECT, "llama", {}, {"pipeline_parallel_size": 2}, id="direct_pipeline_parallel"),
+        pytest.param(DIRECT, "deepseek_v3", LATENT, {}, id="direct_mla"),
         pytest.param(OFFLOADING, "gemma3_text", WINDOW, {}, id="window"),
         pytest.param(DIRECT, "gemma3_text", WINDOW, {}, id="direct_window"),
         pytest.param(

@@ -46,6 +46,8 @@ CASES = [
     create_case("direct_async", DIRECT, overlap=2, **PRIORITY),
     create_case("direct_window", DIRECT, [["full", "window"]], **PRIORITY),
     create_case("direct_only_window", DIRECT, [["window"]], **PRIORITY),
+    create_case("direct_mla", DIRECT, [["mla", "mla"]], **PRIORITY),
+    create_case("direct_pipeline", DIRECT, [["full"], ["full", "full"]], overlap=2, **PRIORITY),
     create_case("tier", OFFLOADING),
     create_case("tier_priority", OFFLOADING, **PRIORITY),
     create_case("tier_async", OFFLOADING, overlap=2, **PRIORITY),

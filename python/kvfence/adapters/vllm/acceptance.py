@@ -101,11 +101,10 @@ class Coverage:
 
 DIRECT_COVERAGE = Coverage(
     releases=Releases("vllm", ["0.33.0", "0.36.0"]),
-    group_kinds=[groups.FULL_ATTENTION],
+    group_kinds=[groups.FULL_ATTENTION, groups.MLA],
     group_remedy=_USE_OFFLOADING,
     restrictions={
         "speculative_config.method": ([None], _USE_OFFLOADING),
-        "parallel_config.pipeline_parallel_size": ([1], _USE_OFFLOADING),
     },
 )
 OFFLOADING_COVERAGE = Coverage(
@@ -116,8 +115,8 @@ OFFLOADING_COVERAGE = Coverage(
         "cache_config.enable_prefix_caching": ([True], "enable it"),
         "parallel_config.nnodes_within_dp": (
             [1],
-            "run the engine on one host; KvfenceConnector can span hosts, but only with full attention, and "
-            "without pipeline parallelism or speculative decoding",
+            "run the engine on one host; KvfenceConnector can span hosts, but only with full attention or "
+            "MLA, and without speculative decoding",
         ),
         "speculative_config.method": (
             [None, "ngram", "eagle", "eagle3", "mtp"],
@@ -190,6 +189,9 @@ def _check_settings(
             _PREFILL_DECODE_CONNECTORS,
             "remove it: kvfence cannot verify the state that another cache loads",
         )
+    if importlib.metadata.version("vllm").startswith("0.33."):
+        stage_count = config.parallel_config.pipeline_parallel_size
+        refusals.require_one_of("parallel_config.pipeline_parallel_size", stage_count, [1], "use vLLM 0.36")
     refusals.refuse_if(
         get_setting(config, "model_config.hf_config.quantization_config_file"),
         "hf_overrides names a quantization_config_file, which kvfence does not hash",

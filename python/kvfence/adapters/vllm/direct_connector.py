@@ -3,11 +3,13 @@
 # vLLM's classes are untyped where it is not installed.
 # mypy: allow-subclassing-any
 
+import hashlib
+import itertools
 import logging
 from dataclasses import dataclass
 from typing import Any, Self
 
-from vllm.distributed import get_tensor_model_parallel_rank
+from vllm.distributed import get_pp_group, get_tensor_model_parallel_rank
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorHandshakeMetadata,
@@ -94,7 +96,10 @@ class KvfenceConnector(KVConnectorBase_V1):
         self._sampler = ClientSampler(self._client, "scheduler")
         if role == KVConnectorRole.WORKER:
             self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
-            self._sampler = ClientSampler(self._client, f"worker-{get_tensor_model_parallel_rank()}")
+            first_rank = get_pp_group().rank_in_group * vllm_config.parallel_config.tensor_parallel_size
+            self._sampler = ClientSampler(
+                self._client, f"worker-{first_rank + get_tensor_model_parallel_rank()}"
+            )
         else:
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
         self._step_result = StepResult()
@@ -123,9 +128,15 @@ class KvfenceConnector(KVConnectorBase_V1):
     # The scheduler's hooks.
 
     def set_xfer_handshake_metadata(self, metadata: dict[int, _Handshake]) -> None:
+        self.set_xfer_handshake_metadata_pp_aware({(0, rank): each for rank, each in metadata.items()})
+
+    def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], _Handshake]) -> None:
         """Take the identities from the workers: only they know their devices and attention kernels."""
-        worker_count = self._vllm_config.parallel_config.tensor_parallel_size
-        if not all(isinstance(metadata.get(rank), _Handshake) for rank in range(worker_count)):
+        parallel = self._vllm_config.parallel_config
+        ranks = list(
+            itertools.product(range(parallel.pipeline_parallel_size), range(parallel.tensor_parallel_size))
+        )
+        if not all(isinstance(metadata.get(rank), _Handshake) for rank in ranks):
             raise ValueError(
                 "kvfence received another connector's handshake: MultiConnector needs vLLM 0.36 for that"
             )
@@ -137,13 +148,15 @@ class KvfenceConnector(KVConnectorBase_V1):
             is_decode_engine=self._is_decode_engine,
         )
         self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
+        identities = [metadata[rank].identity for rank in ranks]
         self._planner = Planner(
             self._client,
-            [metadata[rank].identity for rank in range(worker_count)],
+            identities,
             self._options,
             self._kv_cache_manager,
             self._group.page_tokens,
             self._scheduler_guard,
+            hash_suffix=_describe_pipeline(identities) if parallel.pipeline_parallel_size > 1 else b"",
         )
 
     def on_new_request(self, request: Any) -> None:
@@ -217,7 +230,10 @@ class KvfenceConnector(KVConnectorBase_V1):
 
     def _derive_identity(self, layout: PageLayout) -> kvfence.Identity:
         page_tokens = self._group.page_tokens
-        page_count = choose_pages_per_block(self._options.block_tokens, page_tokens, layout.page_bytes)
+        # All stages need the same number of tokens in a block.
+        has_stages = self._vllm_config.parallel_config.pipeline_parallel_size > 1
+        page_bytes = self._kv_cache_config.max_stage_bytes_per_block if has_stages else layout.page_bytes
+        page_count = choose_pages_per_block(self._options.block_tokens, page_tokens, page_bytes)
         if page_count * layout.page_bytes > MAX_BLOCK_BYTES:
             raise ValueError(
                 f"a block of {page_count * page_tokens} tokens has {page_count * layout.page_bytes} bytes, "
@@ -263,3 +279,15 @@ class KvfenceConnector(KVConnectorBase_V1):
     def build_connector_worker_meta(self) -> _ReportMetadata | None:
         report = self._step_result.report
         return _ReportMetadata(report) if report != StepReport() else None
+
+
+def _describe_pipeline(identities: list[kvfence.Identity]) -> bytes:
+    """Return a digest of all stages. The identity of one omits the earlier ones, which affect its state."""
+    keys = [
+        each.derive_keys_from_hashes([bytes(32)], from_first_block=True).to_list()[0] for each in identities
+    ]
+    if len(set(keys)) != len(keys) or len({each.block_tokens for each in identities}) != 1:
+        raise ValueError(
+            f"the workers' identities are {identities}, expected distinct ones with equal block_tokens"
+        )
+    return hashlib.sha256(b"".join(keys)).digest()

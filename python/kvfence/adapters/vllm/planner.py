@@ -64,7 +64,10 @@ class _PendingStore:
 
 
 class Planner:
-    """Plans the transfers of one engine. `identities` has one entry for each worker."""
+    """Plans the transfers of one engine. `identities` has one entry for each worker.
+
+    `hash_suffix` becomes part of each key.
+    """
 
     def __init__(
         self,
@@ -74,7 +77,9 @@ class Planner:
         cache_manager: Any,
         page_tokens: int,
         guard: SchedulerGuard,
+        hash_suffix: bytes = b"",
     ) -> None:
+        self._hash_suffix = hash_suffix
         self._client = client
         self._identities = identities
         self._options = options
@@ -83,7 +88,7 @@ class Planner:
         self._guard = guard
         self._page_tokens = page_tokens
         self._block_tokens = identities[0].block_tokens
-        self._block_bytes = identities[0].block_bytes
+        self._block_bytes = max(each.block_bytes for each in identities)
         self._pages_per_block = self._block_tokens // page_tokens
         if options.max_background_bytes < self._block_bytes:
             raise ValueError(
@@ -203,7 +208,9 @@ class Planner:
 
     def _list_hashes(self, request: Any, block_count: int) -> list[bytes]:
         step = self._pages_per_block
-        return list(request.block_hashes[step - 1 : block_count * step : step])
+        return [
+            each + self._hash_suffix for each in request.block_hashes[step - 1 : block_count * step : step]
+        ]
 
     def _get_page_ids(self, request: Any) -> list[int]:
         (page_ids,) = self._cache_manager.get_block_ids(request.request_id)
