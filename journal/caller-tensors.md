@@ -32,7 +32,7 @@ The list comes from searching 0.33.0 and 0.36.0 for `kv_transfer_config`, `kv_ro
 | | Turn on vLLM's zeroing of new pages | Chosen for models with media, whose samples are a caller's numbers too. Its cost was not measured. |
 | Preprocessed `features` | Encode each request's items separately | No: it slows ordinary requests, and leaves crashes from wrong shapes |
 | | Refuse `--enable-scale-out` | No: it also serves token ids and media files |
-| | Reject the request | Chosen. The gRPC and Rust front ends are outside the hook, so they are refused for models with media. |
+| | Reject the request | Chosen. The gRPC and Rust front ends are outside the hook, so they were refused for models with media. Now only their media requests bypass the cache: see [vLLM's routers and front ends](vllm-routers.md). |
 | SGLang's overrides | Refuse `granitemoehybrid` | No: it leaves NaN in pages, and other models that behave like it |
 | | Reject the request | Chosen. SGLang runs an aborted request with one token, so the adapter also removes its embeddings. |
 | A second cache in `MultiConnector` | Isolate the request when that cache loads | No: it needs a new salt, after the other cache has looked up the old hashes |

@@ -14,7 +14,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from vllm_driver import _ENVIRONMENT, MODEL, _register_runtime_plugin, has_cpu_kernels, has_offloading
+from vllm_driver import ENVIRONMENT, MODEL, has_cpu_kernels, has_offloading, register_runtime_plugin
 
 from kvfence.testing import LocalCluster, find_executable
 
@@ -45,7 +45,7 @@ def start_server(directory, transfer_config):
     if transfer_config:
         command.append(f"--kv-transfer-config={json.dumps(transfer_config)}")
     search_path = [str(Path(__file__).parent), str(directory), os.environ.get("PYTHONPATH", "")]
-    environment = os.environ | _ENVIRONMENT | {"PYTHONPATH": os.pathsep.join(search_path)}
+    environment = os.environ | ENVIRONMENT | {"PYTHONPATH": os.pathsep.join(search_path)}
     environment |= {"VLLM_TARGET_DEVICE": "cpu"}
     # By default every server binds its threads to the same cores.
     environment |= {
@@ -80,7 +80,7 @@ def run_check(tmp_path_factory):
     """A function that checks a correct engine together with one that has the named defect."""
     directory = tmp_path_factory.mktemp("servers")
     if has_offloading():
-        _register_runtime_plugin(directory)
+        register_runtime_plugin(directory)
     with ExitStack() as stack:
         cluster = stack.enter_context(LocalCluster(node_count=2, memory="512MiB"))
 

@@ -1,9 +1,11 @@
 """Requests whose cached prompts, alone or together, exceed the tier's host buffer."""
 
+import random
+
 import pytest
 import vllm_setup as setup
-from test_vllm_scheduler import create_config, model_directory  # noqa: F401
-from vllm_simulation import Engine, create_prompt
+from test_vllm_scheduler import PERIODIC, PRIORITY, SEED_COUNT, create_config, model_directory  # noqa: F401
+from vllm_simulation import Engine, create_prompt, run_random_workload
 
 # isort: split
 from vllm.v1.request import RequestStatus
@@ -73,6 +75,29 @@ def test_segments_end_when_the_engine_evicts_the_earlier_ones(create_config):
 
         manager.free = free_and_evict
         assert engine.run_prompt(PROMPTS[0]) == 5 * setup.BLOCK_TOKENS
+
+
+@setup.requires_offloading
+@pytest.mark.parametrize(
+    ("layers", "arguments"),
+    [(["full"], PRIORITY), (["full", "window"], PRIORITY | PERIODIC), (["full", "mamba"], {})],
+    ids=["full", "window", "mamba"],
+)
+def test_segments_hold_only_correct_state_under_preemption_and_aborts(create_config, layers, arguments):
+    settings = {"block_tokens": None} if "mamba" in layers else {}
+    writer_config = create_config(setup.OFFLOADING, settings, **arguments)
+    config = create_config(setup.OFFLOADING, settings | {"host_buffer_bytes": 6 * BLOCK_BYTES}, **arguments)
+    config.scheduler_config.async_scheduling = True
+    prompts = [create_prompt(seed, 400) for seed in range(3)]
+    with Engine(writer_config, [layers]) as writer:
+        for prompt in prompts:
+            writer.run_prompt(prompt)
+    for seed in range(SEED_COUNT // 2):
+        with Engine(config, [layers], 34 + 16 * len(layers), overlap=2, seed=seed) as engine:
+            run_random_workload(engine, prompts, random.Random(seed))
+            assert not engine.wrong_reads, f"seed {seed}"
+            pool = engine.scheduler.kv_cache_manager.block_pool
+            assert pool.get_num_free_blocks() == len(pool.blocks) - 1
 
 
 def test_only_a_request_that_needs_further_rows_waits_behind_a_deferred_one():

@@ -17,7 +17,7 @@ from typing import Any, Self
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 _RESPONSE_TIMEOUT_SECONDS = 280
 _STORE_TIMEOUT_SECONDS = 30
-_ENVIRONMENT = {
+ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
     "DO_NOT_TRACK": "1",
     "VLLM_HOST_IP": "127.0.0.1",
@@ -207,7 +207,7 @@ class _Server:
         return self.llm.reset_prefix_cache(reset_connector=True)
 
 
-def _register_runtime_plugin(directory: Path) -> None:
+def register_runtime_plugin(directory: Path) -> None:
     """vLLM loads a plugin in each of its processes."""
     metadata = directory / "cpu_runtime-1.dist-info"
     metadata.mkdir()
@@ -219,10 +219,10 @@ def _register_runtime_plugin(directory: Path) -> None:
 
 
 def _serve(connection: Connection, arguments: dict[str, Any]) -> None:
-    os.environ.update(_ENVIRONMENT)
+    os.environ.update(ENVIRONMENT)
     plugin_directory = tempfile.TemporaryDirectory()
     if has_offloading():
-        _register_runtime_plugin(Path(plugin_directory.name))
+        register_runtime_plugin(Path(plugin_directory.name))
     server = _Server(arguments)
     try:
         while True:
