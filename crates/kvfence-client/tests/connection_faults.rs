@@ -178,7 +178,6 @@ fn create_reply(request: Request, ring: &Arc<Ring>, now: Timestamp) -> Option<Re
     let commit = Commit { id: CommitId(1), checksum: Checksum(0), popularity: 0, remaining_age: None };
     Some(match request {
         Request::Ping { .. } => Reply::Pong { grant: Some(grant) },
-        Request::GetLinkRate => Reply::LinkRate { bytes_per_second: None },
         Request::GetRing => Reply::Ring { ring: ring.clone(), grant: Some(grant) },
         Request::Probe { batch, .. } => {
             let commits = vec![Some(commit); batch.keys.len()];

@@ -134,7 +134,7 @@ fn silent_member_gets_one_ping_and_no_ticks_however_many_calls_meet_it() {
             match action {
                 Action::Connect { connection, .. } => state.handle_connected(now, connection),
                 Action::Watch { connection } => watched.push(connection),
-                Action::Send { connection, request: Request::GetLinkRate, .. } => {
+                Action::Send { connection, request: Request::Ping { .. }, .. } => {
                     assert!(pinged.insert(connection));
                 }
                 Action::Send { request, .. } => assert!(

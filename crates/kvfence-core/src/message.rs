@@ -126,7 +126,8 @@ pub struct ReserveRequest {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
     /// Answered by [`Reply::Pong`], also by a fenced node. Its payload is `payload_bytes` zeros, at most
-    /// [`MAX_PING_BYTES`](crate::limits::MAX_PING_BYTES), which wait for no queued get.
+    /// [`MAX_PING_BYTES`](crate::limits::MAX_PING_BYTES), which wait for no queued get. A node whose
+    /// link has a limit omits them while it sends those of two other connections.
     Ping { payload_bytes: u32 },
     /// Answered by [`Reply::Ring`], also by a fenced node.
     GetRing,
@@ -166,7 +167,7 @@ pub enum Request {
     ReportPrefixes { namespace: Namespace, purpose: Purpose, counts: PrefixCounts },
     /// A step of a move between two nodes, which needs `Rights::Member`.
     Move(MoveRequest),
-    /// A ping that is answered by [`Reply::LinkRate`], also by a fenced node.
+    /// Answered by [`Reply::LinkRate`], also by a fenced node.
     GetLinkRate,
     /// Answered by [`Reply::Ages`]. It counts as no use.
     GetAges(Batch),
@@ -233,8 +234,10 @@ pub enum Reply {
     Peer(PeerReply),
     /// The next blocks for the node that asked.
     Offer(Offer),
-    /// The rate at which the node can send to this client's host; `None` if that route has never been saturated.
-    LinkRate { bytes_per_second: Option<u64> },
+    /// In bytes per second, what the node's link has recently carried to a typical host, and the most that it carries
+    /// in all if that has made gets late. Also sent with request id 0 when `limit` changes, and on a new connection
+    /// if there is one.
+    LinkRate { recent_rate: u64, limit: Option<u64> },
     /// For each key that is not context, the age of its unexpired block or oldest reservation, if it has one.
     Ages(Vec<Option<Duration>>),
     /// The receiver of an announcement will ask for the blocks.

@@ -111,7 +111,7 @@ fn values_match_the_golden_vectors() {
             }),
         ),
         ("get link rate", format_frame(&Request::GetLinkRate)),
-        ("link rate", format_reply(Reply::LinkRate { bytes_per_second: Some(1 << 33) })),
+        ("link rate", format_reply(Reply::LinkRate { recent_rate: 1 << 20, limit: Some(1 << 33) })),
         ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum, age: wait })),
         ("block", format_reply(Reply::Block { index: 2, grant, key, commit })),
         ("ring", format_reply(Reply::Ring { ring: create_ring(&[1]).into(), grant: None })),

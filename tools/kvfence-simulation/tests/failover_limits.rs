@@ -91,7 +91,6 @@ fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_stalls_of_tw
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn first_restore_of_a_client_avoids_a_slow_link_that_another_client_has_detected() {
     const MAX_LATENCY: Duration = Duration::from_millis(50);
     let mut cluster = Cluster::start(0, Settings { client_count: 0, ..Settings::new(3) });
@@ -109,5 +108,5 @@ fn first_restore_of_a_client_avoids_a_slow_link_that_another_client_has_detected
     let control = world.run_call(busy_group, Operation::Restore, keys.clone());
     assert!(control.latency <= MAX_LATENCY && control.successful_blocks == 128, "{control:?}");
     let latency = world.run_call(idle_group, Operation::Restore, keys).latency;
-    assert!(latency <= MAX_LATENCY, "known issue: the restore uses the slow link and takes {latency:?}");
+    assert!(latency <= MAX_LATENCY, "the restore takes {latency:?}");
 }

@@ -87,6 +87,17 @@ fn slow_client_hosts_open_no_breaker() {
     check_scenarios(Setup { client_gigabits: PEAK.node_gigabits, ..PEAK }, &[]);
 }
 
+/// Each node's total rate then depends on its popularity.
+#[test]
+fn client_links_that_are_the_bottleneck_open_no_breaker() {
+    check_scenarios(Setup { node_count: 16, client_gigabits: 1.0, seconds: 15, ..PEAK }, &[]);
+}
+
+#[test]
+fn p99_is_back_within_five_seconds_of_a_slow_link() {
+    check_scenarios(Setup { node_count: 16, seconds: 12, ..LOST_NODE }, &[TwentiethRate]);
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn every_node_fault_with_and_without_host_caches() {

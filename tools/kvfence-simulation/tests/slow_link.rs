@@ -12,6 +12,7 @@ use support::{Cluster, HOUR, SECOND};
 const WORKLOAD: Workload =
     Workload { block_bytes: 256 << 10, compute_time_per_block: HOUR, ..Workload::FEW_BLOCKS };
 const PROMPT_COUNT: u32 = 30;
+const BLOCK_COUNT: usize = 8 * PROMPT_COUNT as usize;
 
 fn derive_keys(model_version: &str, prompt_index: u32) -> KeyChain {
     let builder = Identity::builder("acme", model_version, "layout").block_tokens(1);
@@ -42,15 +43,9 @@ fn restore_until(
 #[test]
 fn client_returns_to_a_repaired_link_whose_node_has_no_block_in_use() {
     for seed in 0..3 {
-        let settings = Settings { client_count: 0, memory: ByteSize::mib(64), ..Settings::new(3) };
-        let (fast_link, mut cluster) = (settings.node_link, Cluster::start(seed, settings));
+        let fast_link = Settings::new(3).node_link;
+        let (mut cluster, group) = start_filled_cluster(seed, fast_link);
         let (world, host) = (&mut cluster.world, cluster.hosts[0]);
-        let group = world.add_clients(1, WORKLOAD);
-        world.set_load_factor(group, 0.0);
-        world.run_for(SECOND);
-        for prompt_index in 0..PROMPT_COUNT {
-            world.run_call(group, Operation::Store, derive_keys("v1", prompt_index));
-        }
         assert!(!restore_until(world, group, "v1", "breakers opened", SECOND));
         world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.08)));
         assert!(restore_until(world, group, "v1", "breakers opened", 30 * SECOND));
@@ -58,4 +53,58 @@ fn client_returns_to_a_repaired_link_whose_node_has_no_block_in_use() {
         world.inject_fault(Fault::SetLink(host, fast_link));
         assert!(restore_until(world, group, "v2", "breakers closed", 120 * SECOND), "seed {seed}");
     }
+}
+
+/// Starts a client without a workload on a new host, and returns the index of its group.
+fn add_idle_client(world: &mut World) -> usize {
+    let group = world.add_clients(1, WORKLOAD);
+    world.set_load_factor(group, 0.0);
+    world.run_for(SECOND);
+    group
+}
+
+/// Returns three nodes with `node_link` that have all prompts, and the group of a client.
+fn start_filled_cluster(seed: u64, node_link: Link) -> (Cluster, usize) {
+    let settings = Settings { client_count: 0, memory: ByteSize::mib(64), node_link, ..Settings::new(3) };
+    let mut cluster = Cluster::start(seed, settings);
+    let group = add_idle_client(&mut cluster.world);
+    for prompt_index in 0..PROMPT_COUNT {
+        cluster.world.run_call(group, Operation::Store, derive_keys("v1", prompt_index));
+    }
+    (cluster, group)
+}
+
+fn count_hits(world: &mut World, group: usize, operation: Operation) -> usize {
+    let run_call = |index| world.run_call(group, operation, derive_keys("v1", index)).successful_blocks;
+    (0..PROMPT_COUNT).map(run_call).sum()
+}
+
+#[test]
+fn client_that_only_looks_up_returns_to_a_node_with_a_full_link_after_a_short_pause() {
+    let (mut cluster, reader) = start_filled_cluster(0, Link::from_gigabits(0.08));
+    let world = &mut cluster.world;
+    let group = add_idle_client(world);
+    assert!(!restore_until(world, reader, "v1", "breakers opened", 10 * SECOND));
+    assert_eq!(count_hits(world, group, Operation::Lookup), BLOCK_COUNT);
+    world.inject_fault(Fault::Pause(cluster.hosts[0], SECOND / 2));
+    assert!(count_hits(world, group, Operation::Lookup) < BLOCK_COUNT);
+    world.run_for(SECOND);
+    assert_eq!(count_hits(world, group, Operation::Lookup), BLOCK_COUNT);
+}
+
+/// The slow client reads from one node, whose limit is then that client's rate.
+#[test]
+fn slow_link_of_one_client_costs_another_one_no_hit() {
+    let (mut cluster, group) = start_filled_cluster(0, Settings::new(3).node_link);
+    let world = &mut cluster.world;
+    let (slow_group, slow_host) = (add_idle_client(world), cluster.hosts[2] + 2);
+    assert_eq!(count_hits(world, group, Operation::Restore), BLOCK_COUNT);
+    world.inject_fault(Fault::SetLink(slow_host, Link::from_gigabits(0.08)));
+    world.take_event_counts();
+    for _ in 0..20 {
+        world.run_call(slow_group, Operation::Restore, derive_keys("v1", 0));
+        world.run_for(Duration::from_millis(20));
+        assert_eq!(count_hits(world, group, Operation::Lookup), BLOCK_COUNT);
+    }
+    assert!(world.take_event_counts().contains_key("link notices"));
 }

@@ -91,7 +91,7 @@ impl<S: EventSink> ConnectionTask<S> {
                 Command::Send { request_id, request } => {
                     match request {
                         Request::Cancel { request_id } => self.targets.lock().remove(request_id),
-                        Request::Ping { .. } | Request::GetLinkRate => self.ping_queued.notify_one(),
+                        Request::Ping { .. } => self.ping_queued.notify_one(),
                         _ => {}
                     }
                     self.outbox.push_frame(request_id, request);

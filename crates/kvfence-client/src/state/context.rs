@@ -128,6 +128,6 @@ impl Context {
     /// Has the node's breaker check whether it is silent.
     pub(super) fn request_ping(&mut self, node: NodeId) {
         let now = self.now;
-        self.update_breaker(node, |breaker| breaker.request_ping(false, now));
+        self.update_breaker(node, |breaker| breaker.request_ping(now));
     }
 }

@@ -1,6 +1,7 @@
 //! Passes events between the client's components, and starts and ends calls.
 
 mod connections;
+mod links;
 mod replies;
 mod rings;
 
@@ -11,8 +12,7 @@ use std::time::Duration;
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::limits::{MAX_PING_BYTES, MAX_REQUEST_BLOCKS};
-use kvfence_core::location::Placement;
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::{Batch, Purpose, Request};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
@@ -22,14 +22,14 @@ use rand::{Rng, SeedableRng};
 use super::action::{Action, CallId, CallRequest, ConnectionId, NodeId, Settings};
 use super::call::Call;
 use super::context::{Context, Failure, Recovery};
-use super::health::{BreakerAction, Cause, Verdict};
+use super::health::BreakerAction;
 use super::pool::{AwaitedBlocks, Pending};
 use super::reports::PrefixReports;
 use super::restore::Restore;
 use super::store::{Store, find_upload_room};
 use super::timers::Timer;
 use crate::config::LookupMode;
-use crate::outcome::{Operation, Reason, Status};
+use crate::outcome::{Reason, Status};
 
 /// The most running calls of one client.
 const MAX_CALL_COUNT: usize = 8192;
@@ -39,8 +39,6 @@ const PACING_PERIOD: Duration = Duration::from_secs(3);
 /// the next rejection, and even rejecting them would take all of the nodes' CPU time. A node that sheds reads gets no
 /// reserves for as long, because it sheds those first.
 const SERIAL_PERIOD: Duration = Duration::from_secs(1);
-/// One restore in this many tests the slow links of its first targets, which keeps that traffic far below their share.
-const RESTORES_PER_TRIAL: u32 = 256;
 
 /// The state of one client.
 pub struct State {
@@ -248,16 +246,16 @@ impl State {
             Timer::Breaker(node) => match health
                 .update_breaker(node, timers, |breaker| breaker.handle_timeout(*now))
             {
-                Some(BreakerAction::SendPing { asks_for_rate }) => {
-                    let request =
-                        if asks_for_rate { Request::GetLinkRate } else { Request::Ping { payload_bytes: 0 } };
+                Some(BreakerAction::SendPing) => {
                     let connection = pool.choose_ping_connection(node, *now);
-                    pool.send_request(connection, request, Pending::Ping, *now);
+                    pool.send_request(connection, Request::Ping { payload_bytes: 0 }, Pending::Ping, *now);
                 }
                 Some(BreakerAction::Reconnect) => pool.close_node_connections(node, Reason::NodeStalled),
                 None => {}
             },
             Timer::Connect(node) => pool.handle_timeout(node),
+            Timer::SlowLink(node) => self.context.update_breaker(node, |breaker| breaker.handle_slow_link()),
+            Timer::Links => self.check_links(),
             Timer::Reports => self.send_reports(),
         }
     }
@@ -300,28 +298,8 @@ impl State {
 
     /// Splits the call's blocks into the runs of the current ring.
     fn start_call(&mut self, id: CallId, request: CallRequest) {
-        let is_restore = request.operation == Operation::Restore;
         self.calls.insert(id, Call::new(id, request, self.context.now < self.paced_until, &self.context));
         self.changed_calls.insert(id);
-        if self.random.random_ratio(1, RESTORES_PER_TRIAL) && is_restore {
-            self.test_slow_links(id);
-        }
-    }
-
-    /// Asks each first target with a slow link for as many zeros as a run of the restore has bytes. Only payload can
-    /// show a node that its link has recovered, and it may no longer have any block that is in use.
-    fn test_slow_links(&mut self, id: CallId) {
-        let (blocks, Context { now, view, pool, health, .. }) = (self.calls[&id].blocks(), &mut self.context);
-        for run in (0..blocks.count_first_runs()).map(|run_index| blocks.get_run(run_index)) {
-            let placement = Placement::from_run_key(&blocks.get_run_keys(run.start)[0]);
-            if let Some(&node) = view.list_targets(placement).first()
-                && health.find_cause(node) == Some(Cause::Degraded(Verdict::SlowLink))
-                && let Some(connection) = pool.find_open_connection(node)
-            {
-                let payload_bytes = (run.len() * blocks.block_bytes()).min(MAX_PING_BYTES) as u32;
-                pool.send_request(connection, Request::Ping { payload_bytes }, Pending::RingVersion, *now);
-            }
-        }
     }
 
     fn advance_call(&mut self, id: CallId) {

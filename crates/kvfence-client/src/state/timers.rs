@@ -18,6 +18,10 @@ pub(super) enum Timer {
     Breaker(NodeId),
     /// The node is checked for a connection with the current credential, which carries its announcements.
     Connect(NodeId),
+    /// The limits that nodes state for their links are compared with other nodes' rates, and tested.
+    Links,
+    /// The node's breaker opens, because a trial has not raised the limit of its link.
+    SlowLink(NodeId),
     /// The prefix reports are sent.
     Reports,
 }

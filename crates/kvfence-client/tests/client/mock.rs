@@ -265,7 +265,6 @@ pub fn serve_hits(request: &Request) -> Vec<Reply> {
         Request::Get { batch, .. } => serve_get(batch, GRANT, create_commit),
         Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |key| Some(create_commit(key))),
         Request::Ping { .. } => vec![Reply::Pong { grant: Some(GRANT) }],
-        Request::GetLinkRate => vec![Reply::LinkRate { bytes_per_second: None }],
         _ => Vec::new(),
     }
 }

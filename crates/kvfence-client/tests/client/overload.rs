@@ -162,7 +162,7 @@ fn silent_node_whose_kernel_acknowledges_the_ping_keeps_its_connection() {
     assert_eq!(list_results(&restore_blocks(&client, 1)), [(Status::Timeout, Reason::NodeStalled)]);
     std::thread::sleep(4 * STALL_TIMEOUT);
     // A new connection would carry a second ping.
-    assert_eq!(node.count_requests(|request| matches!(request, Request::GetLinkRate)), 1);
+    assert_eq!(node.count_requests(|request| matches!(request, Request::Ping { .. })), 1);
 }
 
 #[test]

@@ -112,7 +112,7 @@ impl Node {
             Request::GetRing if self.fault == Some(Fault::WithholdsRing) => return None,
             Request::GetRing => Reply::Ring { ring: self.ring.clone(), grant: Some(grant) },
             Request::Ping { .. } => Reply::Pong { grant: Some(grant) },
-            Request::GetLinkRate => Reply::LinkRate { bytes_per_second: is_slow.then_some(1) },
+            Request::GetLinkRate => Reply::LinkRate { recent_rate: 1 << 30, limit: is_slow.then_some(1) },
             Request::Probe { batch, .. } => {
                 let commits = batch.keys.iter().map(|key| self.blocks.get(key).map(|_| commit)).collect();
                 Reply::Probed {
@@ -203,6 +203,14 @@ impl Cluster {
             watched_connections: Vec::new(),
             outcome: None,
         }
+    }
+
+    /// Lets the node with `index` send its notice of a slow link.
+    pub fn announce_slow_link(&mut self, index: usize) {
+        self.nodes[index].fault = Some(Fault::SlowLink);
+        let (&connection, _) = self.connections.iter().find(|entry| *entry.1 == index).unwrap();
+        self.send_request(connection, 0, Request::GetLinkRate);
+        self.run_actions();
     }
 
     pub fn add_blocks(&mut self, index: usize, keys: &KeyChain, age: Duration) {

@@ -218,7 +218,7 @@ fn look_up_on_slow_link(states: &[MemberState]) -> (Reason, usize) {
     let (mut cluster, keys) = (Cluster::start(&create_ring(1, states)), derive_keys(0, 1));
     cluster.nodes[0].fault = Some(Fault::Silent);
     assert_eq!(get_last_result(&cluster.look_up(&keys)), (Reason::NodeStalled, 0));
-    cluster.nodes[0].fault = Some(Fault::SlowLink);
+    cluster.announce_slow_link(0);
     cluster.run_for(5 * CALL_TIMEOUT);
     cluster.add_blocks(0, &keys, Duration::ZERO);
     get_last_result(&cluster.look_up(&keys))

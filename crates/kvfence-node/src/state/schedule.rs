@@ -13,6 +13,7 @@ mod admission;
 mod connections;
 mod dispatch;
 mod flow;
+mod link_monitor;
 mod path;
 mod shares;
 mod state;

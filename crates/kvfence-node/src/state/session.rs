@@ -68,10 +68,12 @@ pub struct NodeSession {
     transfers: TransferQueue,
     /// The ring changes that [`Self::take_ring_notice`] has handled.
     ring_change_count: u64,
+    /// The link's limit at the last call of [`Self::take_link_notice`].
+    link_limit: Option<u64>,
 }
 
 impl NodeSession {
-    /// `waker` is woken when the session may have a new write, a ring notice or an ended read.
+    /// `waker` is woken when the session may have a new write, a notice or an ended read.
     pub fn new(node: Arc<NodeState>, config: SessionConfig, waker: Waker) -> Self {
         let SessionConfig { claims, route, max_write_bytes, stored_block_bytes, ring_change_count } = config;
         let scheduled = node.scheduler().open_connection(route, waker.clone());
@@ -83,6 +85,7 @@ impl NodeSession {
             puts: OpenPuts::default(),
             transfers: TransferQueue::new(scheduled, disk_waits, route.segment_bytes, max_write_bytes),
             ring_change_count,
+            link_limit: None,
             node,
         }
     }
@@ -128,16 +131,10 @@ impl NodeSession {
             _ if request_id == 0 => return Err(ProtocolViolation("a request has id 0")),
             _ if self.should_shed(&message, queue_delay, now) => Err(Rejection::Overloaded),
             Request::Ping { payload_bytes: 0 } => Ok(Some(Reply::Pong { grant: node.get_grant(now) })),
-            Request::Ping { payload_bytes } => check_ping(payload_bytes)
-                .and_then(|byte_count| reads::admit_ping(&mut self.transfers, request_id, byte_count, now))
-                .map(|()| None),
-            Request::GetLinkRate => {
-                let rate = self
-                    .transfers
-                    .scheduled()
-                    .update(now, |scheduler, id, _| scheduler.estimate_link_rate(id));
-                Ok(Some(Reply::LinkRate { bytes_per_second: rate.map(|rate| rate as u64) }))
-            }
+            Request::Ping { payload_bytes } => check_ping(payload_bytes).and_then(|byte_count| {
+                reads::admit_ping(node, &mut self.transfers, request_id, byte_count, now)
+            }),
+            Request::GetLinkRate => Ok(Some(reads::measure_link(node, now))),
             Request::GetRing => {
                 // The lease is read first, so the ring is at least as new as the lease that confirms it.
                 let grant = node.get_grant(now);
@@ -247,6 +244,18 @@ impl NodeSession {
         self.transfers.poll_disk(&self.node, now, |request_id, reply| {
             emit(request_id, self.node.create_response(reply))
         });
+    }
+
+    /// Returns the response with request id 0 that states the link's rates, if its limit is new to this session.
+    pub fn take_link_notice(&mut self, now: Timestamp) -> Option<Response> {
+        if self.node.scheduler().get_link_limit() == self.link_limit {
+            return None;
+        }
+        let reply = reads::measure_link(&self.node, now);
+        if let Reply::LinkRate { limit, .. } = reply {
+            self.link_limit = limit;
+        }
+        Some(self.node.create_response(reply))
     }
 
     /// Passes the frames of the next write to `emit`. Returns `false` if the session has no send grant.

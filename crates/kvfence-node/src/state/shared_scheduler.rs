@@ -1,6 +1,8 @@
-//! Gives the [`Scheduler`] a lock, and wakes the connections that it issues send grants to.
+//! Gives the [`Scheduler`] a lock, and wakes the connections that it issues send grants to. A change of the
+//! link's limit wakes all of them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
 
 use kvfence_core::time::Timestamp;
@@ -17,12 +19,23 @@ struct State {
     latest_time: Timestamp,
 }
 
-pub(crate) struct SharedScheduler(Mutex<State>);
+const NO_LIMIT: u64 = u64::MAX;
+
+pub(crate) struct SharedScheduler {
+    state: Mutex<State>,
+    /// A copy of [`Scheduler::get_link_limit`], which each session reads whenever it runs.
+    link_limit: AtomicU64,
+}
 
 impl SharedScheduler {
     pub(crate) fn new(thread_count: usize, link_bytes_per_second: Option<f64>) -> Arc<Self> {
         let scheduler = Scheduler::new(thread_count, link_bytes_per_second);
-        Arc::new(Self(Mutex::new(State { scheduler, wakers: Vec::new(), latest_time: Timestamp::ZERO })))
+        let state = Mutex::new(State { scheduler, wakers: Vec::new(), latest_time: Timestamp::ZERO });
+        Arc::new(Self { state, link_limit: AtomicU64::new(NO_LIMIT) })
+    }
+
+    pub(crate) fn get_link_limit(&self) -> Option<u64> {
+        Some(self.link_limit.load(Ordering::Acquire)).filter(|&limit| limit != NO_LIMIT)
     }
 
     /// Calls `operation` with the scheduler and a time that never decreases.
@@ -41,7 +54,7 @@ impl SharedScheduler {
         now: Timestamp,
         operation: impl FnOnce(&mut Scheduler, Timestamp) -> T,
     ) -> T {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let State { scheduler, wakers, latest_time } = &mut *state;
         *latest_time = now.max(*latest_time);
         let result = operation(scheduler, *latest_time);
@@ -51,6 +64,10 @@ impl SharedScheduler {
                 granted_wakers.extend(wakers[id.0].clone());
             }
         }
+        if scheduler.get_link_limit() != self.get_link_limit() {
+            self.link_limit.store(scheduler.get_link_limit().unwrap_or(NO_LIMIT), Ordering::Release);
+            granted_wakers.extend(wakers.iter().flatten().cloned());
+        }
         // Waking another thread is a system call.
         drop(state);
         granted_wakers.into_iter().for_each(Waker::wake);
@@ -59,7 +76,7 @@ impl SharedScheduler {
 
     /// `waker` is woken when another connection's call has issued a grant to this one.
     pub(crate) fn open_connection(self: &Arc<Self>, route: Route, waker: Waker) -> ScheduledConnection {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         let id = state.scheduler.open_connection(route);
         if id.0 == state.wakers.len() {
             state.wakers.push(None);
@@ -69,7 +86,7 @@ impl SharedScheduler {
     }
 
     pub(crate) fn wake_connections(&self) {
-        let wakers = self.0.lock().wakers.clone();
+        let wakers = self.state.lock().wakers.clone();
         wakers.into_iter().flatten().for_each(Waker::wake);
     }
 }
@@ -94,7 +111,7 @@ impl ScheduledConnection {
 
 impl Drop for ScheduledConnection {
     fn drop(&mut self) {
-        let waker = self.shared.0.lock().wakers[self.id.0].take();
+        let waker = self.shared.state.lock().wakers[self.id.0].take();
         self.update(Timestamp::ZERO, Scheduler::close_connection);
         drop(waker);
     }

@@ -58,8 +58,44 @@ fn an_overloaded_link_is_busy_with_a_short_queue_at_every_scale() {
 }
 
 #[test]
-fn one_client_host_is_served_like_many() {
-    expect_good_overload(&mut create_model(64), 0..CONNECTIONS_PER_HOST, 1.0);
+fn one_client_host_is_served_like_many_if_the_link_rate_is_configured() {
+    let link_rate = LINK_RATE / 64.0;
+    let mut model = Model::with_configured_rate(HOST_COUNT, 8, link_rate, BLOCK_BYTES / 64, Some(link_rate));
+    expect_good_overload(&mut model, 0..CONNECTIONS_PER_HOST, 1.0);
+}
+
+/// The node cannot tell the two bottlenecks apart, and only the client knows what else its own link carries.
+#[test]
+fn backlog_of_one_host_fills_its_bottleneck_with_a_short_queue_and_is_no_overload() {
+    for is_node_link in [true, false] {
+        let mut model = create_model(64);
+        let rate = if is_node_link { model.link_rate } else { model.link_rate / 10.0 };
+        model.host_rates.extend((!is_node_link).then_some((0, rate)));
+        let offer = |model: &mut Model| model.offer_load("acme", 0..CONNECTIONS_PER_HOST, 3.0 * rate);
+        model.run(1.0, offer);
+        let gets = model.run(4.0, offer);
+        assert!(gets.iter().all(|get| get.decision.wait.is_zero() && get.decision.block_count == 8));
+        assert!(model.busy_time.as_secs_f64() / 4.0 >= 0.97 * rate / model.link_rate);
+        assert!(compute_percentile_ms(model.queue_delays.iter().copied(), 99) <= 10.0);
+    }
+}
+
+#[test]
+fn link_has_a_limit_from_late_gets_until_it_carries_much_more() {
+    let mut model = create_model(8);
+    let fast_rate = model.link_rate;
+    let offer = |model: &mut Model| model.offer_load("acme", 0..CONNECTION_COUNT, 0.4 * fast_rate);
+    model.run(5.0, offer);
+    assert_eq!(model.scheduler.get_link_limit(), None);
+    assert!((0.5..1.0).contains(&(model.scheduler.compute_recent_link_rate() as f64 / fast_rate)));
+    model.link_rate /= 20.0;
+    model.run(1.0, offer);
+    model.run(30.0, |_| ());
+    let limit = model.scheduler.get_link_limit().unwrap();
+    assert!((limit as f64 / model.link_rate - 1.0).abs() < 0.1, "{limit}");
+    model.link_rate = fast_rate;
+    model.run(0.5, offer);
+    assert!(model.scheduler.get_link_limit().is_none_or(|limit| limit as f64 > fast_rate / 2.0));
 }
 
 #[test]

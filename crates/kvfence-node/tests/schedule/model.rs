@@ -81,7 +81,17 @@ pub struct Model {
 
 impl Model {
     pub fn new(host_count: usize, thread_count: usize, link_rate: f64, block_bytes: u64) -> Self {
-        let mut scheduler = Scheduler::new(thread_count, None);
+        Self::with_configured_rate(host_count, thread_count, link_rate, block_bytes, None)
+    }
+
+    pub fn with_configured_rate(
+        host_count: usize,
+        thread_count: usize,
+        link_rate: f64,
+        block_bytes: u64,
+        configured_rate: Option<f64>,
+    ) -> Self {
+        let mut scheduler = Scheduler::new(thread_count, configured_rate);
         let sockets = (0..host_count * CONNECTIONS_PER_HOST).map(|index| {
             let host = IpAddr::from(((index / CONNECTIONS_PER_HOST) as u32).to_be_bytes());
             scheduler.open_connection(Route {

@@ -132,7 +132,8 @@ impl Client {
                 }
             }
             Request::Probe { purpose: Purpose::Recheck, .. } => context.count_event("rechecks"),
-            Request::Ping { .. } | Request::GetLinkRate => context.count_event("pings"),
+            Request::Ping { .. } => context.count_event("pings"),
+            Request::GetLinkRate => context.count_event("link requests"),
             Request::GetRing => context.count_event("ring requests"),
             _ => {}
         }

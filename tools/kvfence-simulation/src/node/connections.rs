@@ -170,6 +170,10 @@ impl Connection {
             context.count_event("ring notices");
             context.network.write_frame(self.socket, Frame::Response(0, response, None));
         }
+        if let Some(response) = self.session.take_link_notice(now) {
+            context.count_event("link notices");
+            context.network.write_frame(self.socket, Frame::Response(0, response, None));
+        }
         while self.try_write(now, context) {}
         self.schedule_timer(context);
     }

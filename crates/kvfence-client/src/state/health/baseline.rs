@@ -44,15 +44,7 @@ impl Baseline {
 
     /// Returns the upper median without `node`. It is high if `node` and half of the others are slow.
     pub(super) fn compute_median(&self, node: NodeId) -> Option<f64> {
-        self.compute_recent_median(node, Duration::MAX)
-    }
-
-    /// The same of the costs that are at most `max_age` older than the latest one.
-    pub(super) fn compute_recent_median(&self, node: NodeId, max_age: Duration) -> Option<f64> {
-        let latest_time = self.0.front()?.2;
-        let entries =
-            self.0.iter().filter(|entry| entry.0 != node && latest_time.duration_since(entry.2) <= max_age);
-        let mut costs: Vec<_> = entries.map(|entry| entry.1).collect();
+        let mut costs: Vec<_> = self.0.iter().filter(|entry| entry.0 != node).map(|entry| entry.1).collect();
         costs.sort_by(f64::total_cmp);
         costs.get(costs.len() / 2).copied()
     }

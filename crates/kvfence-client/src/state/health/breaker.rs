@@ -3,12 +3,13 @@
 //! ```text
 //!        no connection, no lease, or silence for the stall timeout
 //!        ┌─────────────────────────────────────────────────┐
-//!        │   pings are late, or report a slow link, for 1 s ▼
+//!        │             pings are late for 1 s               ▼
 //!     closed ───────────────────────────────────────────▶ open
 //!        ▲             pings pass for the hold time         │
 //!        └──────────────────────────────────────────────────┘
 //! ```
 //!
+//! It is also open while the node's link is slow, which `links` decides from the nodes' statements.
 //! A late reply or a long wait only prompts a ping. `journal/circuit-breaker.md` has the measurements.
 
 use std::time::Duration;
@@ -19,14 +20,12 @@ use crate::outcome::Reason;
 
 /// A node that answers must fail all pings for this long. An open breaker pings at least this often.
 const SUSTAINED_TIME: Duration = Duration::from_secs(1);
-/// A late one must also fail this many. When all nodes answer irregularly, a few very late pings in a row are chance.
+/// It must also fail this many. When all nodes answer irregularly, a few very late pings in a row are chance.
 const MIN_FAILED_PING_COUNT: u32 = 10;
 /// The hold time is multiplied by 4, up to the maximum, whenever a breaker opens again within the maximum. Empty
 /// pings cannot show a fault that only payload meets.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(100);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
-/// A slow link passes its pings while the other nodes, which have its load, are briefly backlogged.
-const SLOW_LINK_HOLD_TIME: Duration = Duration::from_secs(10);
 /// The ping timeout doubles this often. When thousands of clients connect to a node at once, a fixed timeout would
 /// end each handshake while it is still queued, and the repeated ones would keep the queue full.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
@@ -35,13 +34,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::state) enum Verdict {
     Passed,
-    /// The reply was in time, but no other node has sent a block with which to compare the link's rate. A slow link is
-    /// also in time once its clients have left it, so this closes a breaker only after the longest hold time.
-    UnknownLink,
     /// The reply took much longer than those of the other nodes.
     Late,
-    /// The node's saturated link carries much less than the other nodes deliver.
-    SlowLink,
     /// The process at the node's address has no lease for the member's epoch.
     NoLease,
 }
@@ -52,6 +46,8 @@ pub(in crate::state) enum Cause {
     Unreachable(Reason),
     /// The node answers. It has failed its last ping, or its hold time has not passed.
     Degraded(Verdict),
+    /// The node states that its link carries much less than those of other nodes.
+    SlowLink,
 }
 
 impl Cause {
@@ -59,7 +55,7 @@ impl Cause {
         match self {
             Self::Unreachable(reason) => reason,
             Self::Degraded(Verdict::NoLease) => Reason::NoLease,
-            Self::Degraded(_) => Reason::NodeSuspected,
+            Self::Degraded(_) | Self::SlowLink => Reason::NodeSuspected,
         }
     }
 }
@@ -67,9 +63,7 @@ impl Cause {
 /// What a breaker's timer asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::state) enum BreakerAction {
-    SendPing {
-        asks_for_rate: bool,
-    },
+    SendPing,
     /// The ping is unanswered. TCP's retransmission backoff could hide the node's return for minutes.
     Reconnect,
 }
@@ -88,8 +82,7 @@ enum Ping {
 pub(in crate::state) struct CircuitBreaker {
     cause: Option<Cause>,
     ping: Ping,
-    /// Whether the next ping asks for the link's rate.
-    asks_for_rate: bool,
+    has_slow_link: bool,
     next_ping_at: Timestamp,
     /// The consecutive pings that timed out.
     timeout_count: u32,
@@ -102,7 +95,20 @@ pub(in crate::state) struct CircuitBreaker {
 impl CircuitBreaker {
     /// `None` while the breaker is closed.
     pub(in crate::state) fn cause(&self) -> Option<Cause> {
-        self.cause
+        self.cause.or(self.has_slow_link.then_some(Cause::SlowLink))
+    }
+
+    /// Keeps the breaker open until [`Self::handle_link_recovery`].
+    pub(in crate::state) fn handle_slow_link(&mut self) {
+        self.has_slow_link = true;
+    }
+
+    /// The node must then pass its pings, because a long delay also makes a link look slow for a while.
+    pub(in crate::state) fn handle_link_recovery(&mut self, now: Timestamp) {
+        if std::mem::take(&mut self.has_slow_link) && self.cause.is_none() {
+            self.open(Cause::Degraded(Verdict::Passed), now);
+            self.request_ping(now);
+        }
     }
 
     /// While the node counts as reachable, the stall timeout covers a ping, and `ping_timeout` does not.
@@ -120,7 +126,7 @@ impl CircuitBreaker {
     pub(in crate::state) fn handle_timeout(&mut self, now: Timestamp) -> BreakerAction {
         if let Ping::Due(_) = self.ping {
             self.ping = Ping::Sent(now);
-            BreakerAction::SendPing { asks_for_rate: self.asks_for_rate }
+            BreakerAction::SendPing
         } else {
             (self.ping, self.timeout_count) = (Ping::TimedOut, self.timeout_count.saturating_add(1));
             BreakerAction::Reconnect
@@ -128,8 +134,7 @@ impl CircuitBreaker {
     }
 
     /// Schedules a ping, unless one is outstanding.
-    pub(in crate::state) fn request_ping(&mut self, asks_for_rate: bool, now: Timestamp) {
-        self.asks_for_rate |= asks_for_rate;
+    pub(in crate::state) fn request_ping(&mut self, now: Timestamp) {
         if self.ping == Ping::Unneeded {
             self.ping = Ping::Due(self.next_ping_at.max(now));
         }
@@ -152,8 +157,6 @@ impl CircuitBreaker {
     pub(in crate::state) fn handle_no_lease(&mut self, now: Timestamp) {
         // A lease proves the recovery, so this neither has a hold time nor raises the next one.
         (self.cause, self.contradictions) = (Some(Cause::Degraded(Verdict::NoLease)), None);
-        // The reply with the rate does not show a lease.
-        self.asks_for_rate = false;
         if self.ping == Ping::Unneeded {
             self.ping = Ping::Due(now + SUSTAINED_TIME);
         }
@@ -166,11 +169,9 @@ impl CircuitBreaker {
         }
     }
 
-    /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`. The process may have been
-    /// replaced, and only a plain ping shows its lease.
-    pub(in crate::state) fn handle_lost_ping(&mut self, reason: Reason, retry_at: Timestamp) {
+    /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`.
+    pub(in crate::state) fn handle_lost_ping(&mut self, retry_at: Timestamp) {
         self.contradictions = None;
-        self.asks_for_rate &= reason == Reason::NodeStalled;
         self.ping = if self.cause.is_some() { Ping::Due(retry_at) } else { Ping::Unneeded };
     }
 
@@ -191,24 +192,19 @@ impl CircuitBreaker {
             (self.cause, self.closed_at, self.hold_time) =
                 (None, Some(now), self.hold_time.max(MIN_HOLD_TIME / 4));
         }
-        let has_passed = matches!(verdict, Verdict::Passed | Verdict::UnknownLink);
-        let hold_time = if verdict == Verdict::UnknownLink { MAX_HOLD_TIME } else { self.hold_time };
+        let has_passed = verdict == Verdict::Passed;
         let (since, count) = self.contradictions.map_or((now, 1), |(since, count)| (since, count + 1));
         self.contradictions = (has_passed == self.cause.is_some()).then_some((since, count));
         let elapsed = now.duration_since(since);
-        let is_sustained =
-            elapsed >= SUSTAINED_TIME && (verdict != Verdict::Late || count >= MIN_FAILED_PING_COUNT);
+        let is_sustained = elapsed >= SUSTAINED_TIME && count >= MIN_FAILED_PING_COUNT;
         let was_unreachable = matches!(self.cause, Some(Cause::Unreachable(_)));
         match self.cause {
             None if !has_passed && is_sustained => self.open(Cause::Degraded(verdict), now),
             None => {}
-            Some(_) if has_passed && may_close && elapsed >= hold_time => {
+            Some(_) if has_passed && may_close && elapsed >= self.hold_time => {
                 (self.cause, self.contradictions, self.closed_at) = (None, None, Some(now));
             }
             Some(_) => self.cause = Some(Cause::Degraded(verdict)),
-        }
-        if self.cause == Some(Cause::Degraded(Verdict::SlowLink)) {
-            self.hold_time = self.hold_time.max(SLOW_LINK_HOLD_TIME);
         }
         let interval = match (self.cause, verdict) {
             (None, Verdict::Late) => Duration::ZERO,
@@ -220,15 +216,13 @@ impl CircuitBreaker {
         };
         (self.next_ping_at, self.timeout_count) = (now + interval, 0);
         if has_passed && self.cause.is_none() {
-            (self.ping, self.asks_for_rate) = (Ping::Unneeded, false);
+            self.ping = Ping::Unneeded;
         } else {
             self.ping = Ping::Due(self.next_ping_at);
         }
     }
 
     fn open(&mut self, cause: Cause, now: Timestamp) {
-        // A very slow link also looks late or silent, but only until the clients have left it.
-        self.asks_for_rate |= matches!(cause, Cause::Degraded(_) | Cause::Unreachable(Reason::NodeStalled));
         self.contradictions = None;
         if self.cause.replace(cause).is_none() {
             let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);
@@ -248,7 +242,7 @@ mod tests {
     /// Answers the next ping with `verdict`, and returns the time of the reply.
     fn answer_ping(breaker: &mut CircuitBreaker, verdict: Verdict, may_close: bool) -> Timestamp {
         let sent_at = breaker.poll_timeout(PING_TIMEOUT).expect("a ping is due");
-        assert!(matches!(breaker.handle_timeout(sent_at), BreakerAction::SendPing { .. }));
+        assert_eq!(breaker.handle_timeout(sent_at), BreakerAction::SendPing);
         breaker.handle_pong(verdict, may_close, Duration::from_millis(50), sent_at + ROUND_TRIP);
         sent_at + ROUND_TRIP
     }
@@ -264,24 +258,22 @@ mod tests {
 
     #[test]
     fn only_a_sustained_degradation_opens_the_breaker() {
-        for verdict in [Verdict::Late, Verdict::SlowLink] {
-            let (mut breaker, mut now) = (CircuitBreaker::default(), Timestamp::ZERO);
-            for _ in 0..10 {
-                breaker.request_ping(false, now);
-                (0..8).for_each(|_| _ = answer_ping(&mut breaker, verdict, true));
-                now = answer_ping(&mut breaker, Verdict::Passed, true);
-                assert_eq!((breaker.cause(), breaker.poll_timeout(PING_TIMEOUT)), (None, None));
-            }
-            breaker.request_ping(false, now);
-            assert!(answer_until_change(&mut breaker, verdict) >= now + SUSTAINED_TIME);
-            assert_eq!(breaker.cause(), Some(Cause::Degraded(verdict)));
+        let (verdict, mut breaker, mut now) = (Verdict::Late, CircuitBreaker::default(), Timestamp::ZERO);
+        for _ in 0..10 {
+            breaker.request_ping(now);
+            (0..8).for_each(|_| _ = answer_ping(&mut breaker, verdict, true));
+            now = answer_ping(&mut breaker, Verdict::Passed, true);
+            assert_eq!((breaker.cause(), breaker.poll_timeout(PING_TIMEOUT)), (None, None));
         }
+        breaker.request_ping(now);
+        assert!(answer_until_change(&mut breaker, verdict) >= now + SUSTAINED_TIME);
+        assert_eq!(breaker.cause(), Some(Cause::Degraded(verdict)));
     }
 
     #[test]
     fn a_few_very_late_pings_do_not_open_the_breaker() {
         let mut breaker = CircuitBreaker::default();
-        breaker.request_ping(false, Timestamp::ZERO);
+        breaker.request_ping(Timestamp::ZERO);
         for count in 1..=MIN_FAILED_PING_COUNT {
             assert_eq!(breaker.cause(), None);
             let now = Timestamp::ZERO + count * SUSTAINED_TIME / 2;
@@ -294,15 +286,15 @@ mod tests {
     #[test]
     fn at_most_one_ping_is_outstanding() {
         let (mut breaker, now) = (CircuitBreaker::default(), Timestamp::ZERO);
-        breaker.request_ping(true, now);
-        assert_eq!(breaker.handle_timeout(now), BreakerAction::SendPing { asks_for_rate: true });
-        breaker.request_ping(false, now);
+        breaker.request_ping(now);
+        assert_eq!(breaker.handle_timeout(now), BreakerAction::SendPing);
+        breaker.request_ping(now);
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), None);
         breaker.handle_unreachable(Reason::NodeStalled, now, now);
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + PING_TIMEOUT));
         assert_eq!(breaker.handle_timeout(now + PING_TIMEOUT), BreakerAction::Reconnect);
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), None);
-        breaker.handle_lost_ping(Reason::NodeStalled, now + 2 * PING_TIMEOUT);
+        breaker.handle_lost_ping(now + 2 * PING_TIMEOUT);
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + 2 * PING_TIMEOUT));
     }
 
@@ -315,7 +307,7 @@ mod tests {
                 breaker.handle_timeout(now);
                 assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + factor * PING_TIMEOUT));
                 assert_eq!(breaker.handle_timeout(now + factor * PING_TIMEOUT), BreakerAction::Reconnect);
-                breaker.handle_lost_ping(Reason::NodeStalled, now);
+                breaker.handle_lost_ping(now);
             }
             answer_ping(&mut breaker, Verdict::Passed, true);
         }

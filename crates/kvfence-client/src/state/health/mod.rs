@@ -1,7 +1,9 @@
-//! Judges each node by this client's own requests. That orders a block's targets and candidates, and never changes them.
+//! Judges each node by this client's own requests and by what the nodes state about their links. That orders a
+//! block's targets and candidates, and never changes them.
 
 mod baseline;
 mod breaker;
+mod links;
 mod overload;
 
 use std::collections::BTreeMap;
@@ -11,6 +13,8 @@ use baseline::Baseline;
 pub(super) use breaker::{BreakerAction, Cause, CircuitBreaker, Verdict};
 use kvfence_core::message::Commit;
 use kvfence_core::time::Timestamp;
+use links::Links;
+pub(super) use links::REFERENCE_COUNT;
 use overload::OverloadDetector;
 
 use super::action::{NodeId, Settings};
@@ -22,25 +26,12 @@ use crate::outcome::Reason;
 const LATE_DIVISOR: u32 = 5;
 /// After a late ping, an open breaker needs one that has queued for less than the threshold divided by this.
 const RECOVERY_DIVISOR: u32 = 2;
-/// The round trips in which TCP opens its window for a get. That time says nothing about the link's rate.
-const SLOW_START_ROUND_TRIPS: u32 = 4;
-/// A link is slow if the baseline is this many times as fast. A get cannot be faster than its node's link, so a
-/// healthy link is at least as fast as the baseline, however busy it is.
-const SLOW_LINK_FACTOR: f64 = 2.0;
-/// The baseline of an open breaker while no other node has sent a block: 2 MiB in the default stall timeout.
-const ASSUMED_RATE: f64 = 10e6;
-/// A traffic shaper lets an idle link send about this much at once, so a short get can be faster than its link.
-const BURST_TIME: Duration = Duration::from_millis(2);
-/// Only gets within this time of the latest one can open a breaker. A client that seldom gets would otherwise compare
-/// a node with what the others delivered before all links became slower.
-const MAX_GET_AGE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Node {
     breaker: CircuitBreaker,
-    /// The wait that it last announced, and the round trip of that reply.
+    /// The wait that it last announced.
     wait: Duration,
-    round_trip: Duration,
     cache_weight: CacheWeight,
 }
 
@@ -49,7 +40,7 @@ pub(super) struct Health {
     ping_timeout: Duration,
     nodes: BTreeMap<NodeId, Node>,
     round_trip_seconds: Baseline,
-    seconds_per_byte: Baseline,
+    pub(super) links: Links,
     demand: MeanDemand,
     overload: OverloadDetector,
 }
@@ -61,7 +52,7 @@ impl Health {
             ping_timeout: settings.get_connection_timeout(),
             nodes: BTreeMap::new(),
             round_trip_seconds: Baseline::default(),
-            seconds_per_byte: Baseline::default(),
+            links: Links::default(),
             demand: MeanDemand::default(),
             overload: OverloadDetector::new(settings.stall_timeout),
         }
@@ -73,9 +64,10 @@ impl Health {
 
     pub(super) fn remove_node(&mut self, id: NodeId, timers: &mut Timers) {
         timers.set_time(Timer::Breaker(id), None);
+        timers.set_time(Timer::SlowLink(id), None);
         self.nodes.remove(&id);
         self.round_trip_seconds.remove_node(id);
-        self.seconds_per_byte.remove_node(id);
+        self.links.remove_node(id);
     }
 
     pub(super) fn is_closed(&self, id: NodeId) -> bool {
@@ -98,7 +90,7 @@ impl Health {
     pub(super) fn find_failure(&self, id: NodeId) -> Option<Reason> {
         match self.find_cause(id)? {
             Cause::Unreachable(reason) => Some(reason),
-            Cause::Degraded(_) => None,
+            Cause::Degraded(_) | Cause::SlowLink => None,
         }
     }
 
@@ -131,7 +123,7 @@ impl Health {
     }
 
     /// Records that a get has taken, or is announced to wait, `duration`. A long one prompts a ping, which shows that
-    /// the node is running and how fast its link is.
+    /// the node is running.
     pub(super) fn record_get_delay(
         &mut self,
         id: NodeId,
@@ -139,9 +131,8 @@ impl Health {
         timers: &mut Timers,
         now: Timestamp,
     ) {
-        if let Some(excess) = duration.checked_sub(self.late_threshold) {
-            let asks_for_rate = excess > self.nodes[&id].round_trip * SLOW_START_ROUND_TRIPS;
-            self.update_breaker(id, timers, |breaker| breaker.request_ping(asks_for_rate, now));
+        if duration >= self.late_threshold {
+            self.update_breaker(id, timers, |breaker| breaker.request_ping(now));
         }
     }
 
@@ -169,17 +160,12 @@ impl Health {
         now: Timestamp,
     ) {
         let node = self.nodes.get_mut(&id).expect("an open connection has a node");
-        (node.round_trip, node.wait) = (round_trip, wait);
+        node.wait = wait;
         self.record_get_delay(id, wait, timers, now);
         self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
         if self.is_late(id, round_trip, self.late_threshold) && !self.overload.is_overloaded(now) {
-            self.update_breaker(id, timers, |breaker| breaker.request_ping(false, now));
+            self.update_breaker(id, timers, |breaker| breaker.request_ping(now));
         }
-    }
-
-    /// Records that a get of `byte_count` bytes was complete `elapsed` after it was sent.
-    pub(super) fn record_get(&mut self, id: NodeId, byte_count: usize, elapsed: Duration, now: Timestamp) {
-        self.seconds_per_byte.record_cost(id, (elapsed + BURST_TIME).as_secs_f64() / byte_count as f64, now);
     }
 
     fn is_late(&self, id: NodeId, round_trip: Duration, threshold: Duration) -> bool {
@@ -187,40 +173,24 @@ impl Health {
         self.round_trip_seconds.compute_median(id).is_some_and(|usual| excess.as_secs_f64() > usual)
     }
 
-    /// Returns what a ping shows. `bytes_per_second` is the rate of the node's link, if that has been saturated.
+    /// Returns what a ping shows.
     pub(super) fn judge_ping(
         &mut self,
         id: NodeId,
         round_trip: Duration,
         min_round_trip: Duration,
-        bytes_per_second: Option<u64>,
         now: Timestamp,
     ) -> Verdict {
         // The pings of open breakers would soon be all of the baseline.
-        let is_open = self.find_cause(id).is_some();
-        if !is_open {
+        if self.is_closed(id) {
             self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
         }
-        let median_cost = self.seconds_per_byte.compute_median(id);
-        let usual_cost = if is_open {
-            median_cost.or(Some(1.0 / ASSUMED_RATE))
-        } else {
-            self.seconds_per_byte.compute_recent_median(id, MAX_GET_AGE)
-        };
         // A queue that shrinks as clients leave a slow link is no recovery, and its node may not know the rate yet.
         let is_queue_draining = self.find_cause(id) == Some(Cause::Degraded(Verdict::Late))
             && round_trip > min_round_trip + self.late_threshold / RECOVERY_DIVISOR;
         let threshold = self.late_threshold / if is_queue_draining { RECOVERY_DIVISOR } else { 1 };
-        let rates = bytes_per_second.zip(usual_cost);
-        if rates.is_some_and(|(rate, usual_cost)| rate as f64 * usual_cost * SLOW_LINK_FACTOR < 1.0) {
-            Verdict::SlowLink
-        } else if self.is_late(id, round_trip, threshold) && !self.overload.is_overloaded(now) {
+        if self.is_late(id, round_trip, threshold) && !self.overload.is_overloaded(now) {
             Verdict::Late
-        } else if bytes_per_second.is_some()
-            && median_cost.is_none()
-            && self.find_cause(id).is_some_and(|cause| cause.to_reason() == Reason::NodeSuspected)
-        {
-            Verdict::UnknownLink
         } else {
             Verdict::Passed
         }
@@ -262,66 +232,16 @@ mod tests {
     }
 
     #[test]
-    fn link_is_compared_only_with_the_latest_gets() {
-        let mut health = create_health();
-        let (byte_count, second) = (1_000_000, Duration::from_secs(1));
-        IDS.iter().for_each(|&id| health.record_get(id, byte_count, second / 100, START));
-        for (now, expected) in [(START + second, Verdict::SlowLink), (START + 3 * second, Verdict::Passed)] {
-            health.record_get(IDS[0], byte_count, second, now);
-            assert_eq!(
-                health.judge_ping(IDS[0], Duration::ZERO, Duration::ZERO, Some(byte_count as u64), now),
-                expected
-            );
-        }
-    }
-
-    #[test]
     fn late_node_recovers_with_a_longer_route_but_not_with_a_shorter_queue() {
         let (mut health, round_trip) = (create_health(), Duration::from_millis(30));
-        health.judge_ping(IDS[1], Duration::ZERO, Duration::ZERO, None, START);
-        assert_eq!(health.judge_ping(IDS[0], round_trip, Duration::ZERO, None, START), Verdict::Passed);
+        health.judge_ping(IDS[1], Duration::ZERO, Duration::ZERO, START);
+        assert_eq!(health.judge_ping(IDS[0], round_trip, Duration::ZERO, START), Verdict::Passed);
         health.update_breaker(IDS[0], &mut Timers::default(), |breaker| {
             breaker.handle_unreachable(Reason::NodeStalled, START, START);
             breaker.handle_pong(Verdict::Late, true, Duration::ZERO, START);
         });
         for (min_round_trip, expected) in [(Duration::ZERO, Verdict::Late), (round_trip, Verdict::Passed)] {
-            assert_eq!(health.judge_ping(IDS[0], round_trip, min_round_trip, None, START), expected);
-        }
-    }
-
-    #[test]
-    fn breaker_of_a_late_node_with_a_full_link_waits_for_a_baseline_or_the_longest_hold_time() {
-        for (baseline_second, expected_second) in [(5, 5), (60, 31)] {
-            let (mut health, mut timers) = (create_health(), Timers::default());
-            health.update_breaker(IDS[0], &mut timers, |breaker| {
-                breaker.handle_unreachable(Reason::NodeStalled, START, START);
-                breaker.handle_pong(Verdict::Late, true, Duration::ZERO, START);
-            });
-            let closing_second = (1..60).find(|&second| {
-                let now = START + Duration::from_secs(second);
-                if second == baseline_second {
-                    health.record_get(IDS[1], 1_000_000, Duration::from_millis(50), now);
-                }
-                let verdict =
-                    health.judge_ping(IDS[0], Duration::ZERO, Duration::ZERO, Some(20_000_000), now);
-                health.update_breaker(IDS[0], &mut timers, |breaker| {
-                    breaker.handle_pong(verdict, true, Duration::ZERO, now)
-                });
-                health.is_closed(IDS[0])
-            });
-            assert_eq!(closing_second, Some(expected_second));
-        }
-    }
-
-    #[test]
-    fn gets_within_a_burst_do_not_make_an_equal_link_look_slow() {
-        let mut health = create_health();
-        IDS.iter().for_each(|&id| health.record_get(id, 100_000, Duration::from_micros(200), START));
-        for (rate, expected) in [(50_000_000, Verdict::Passed), (5_000_000, Verdict::SlowLink)] {
-            assert_eq!(
-                health.judge_ping(IDS[0], Duration::ZERO, Duration::ZERO, Some(rate), START),
-                expected
-            );
+            assert_eq!(health.judge_ping(IDS[0], round_trip, min_round_trip, START), expected);
         }
     }
 }

@@ -53,9 +53,7 @@ impl State {
                 match request.pending {
                     Pending::Ping if reason != Reason::EpochRemoved => {
                         let retry_at = state.context.pool.find_next_connect_time(node).unwrap_or(now);
-                        state
-                            .context
-                            .update_breaker(node, |breaker| breaker.handle_lost_ping(reason, retry_at));
+                        state.context.update_breaker(node, |breaker| breaker.handle_lost_ping(retry_at));
                     }
                     Pending::Ring { attempt_id } => {
                         state.context.discovery.handle_answer(attempt_id, Err((reason, None)), false, now)
@@ -78,9 +76,7 @@ impl State {
             if is_stalled {
                 state.context.health.record_stall(node, now);
                 if state.context.pool.record_stall(node) {
-                    state
-                        .context
-                        .update_breaker(node, |breaker| breaker.handle_lost_ping(Reason::NodeStalled, now));
+                    state.context.update_breaker(node, |breaker| breaker.handle_lost_ping(now));
                 }
                 return state.mark_unreachable(node, Reason::NodeStalled);
             }

@@ -41,6 +41,9 @@ impl State {
             let has_newer_ring = state.context.view.is_older_than(response.ring_version)
                 || state.context.discovery.may_be_undone(response.ring_version, now);
             let responder = Responder { node, has_newer_ring };
+            if let Reply::LinkRate { recent_rate, limit } = response.reply {
+                state.handle_link_rate(node, recent_rate, limit);
+            }
             if request_id != 0 {
                 state.context.pool.record_reply(id, request_id);
                 if state.apply_reply(id, responder, request_id, response.reply).is_err() {
@@ -66,13 +69,10 @@ impl State {
             state.context.pool.find_open(id)?;
             state.context.pool.record_progress(id);
             let (node, table) = state.context.pool.find_open(id)?;
-            let SentRequest { sent_at, pending: Pending::Get(get) } = table.find_request(request_id)? else {
+            let SentRequest { sent_at, pending: Pending::Get(_) } = table.find_request(request_id)? else {
                 return None;
             };
             let sent_at = *sent_at;
-            if let Some((_, byte_count)) = get.admission.filter(|_| get.unanswered_count == 1) {
-                state.context.health.record_get(node, byte_count, now.duration_since(sent_at), now);
-            }
             let evidence = state.create_evidence(node, sent_at, grant);
             let (call, index) = state.context.pool.get_table(id).take_block(request_id, position)?;
             state.update_restore(call, |restore, context| {
@@ -268,15 +268,12 @@ impl State {
                     );
                 });
             }
-            (Pending::Ping, Reply::LinkRate { bytes_per_second }) => {
-                self.apply_pong(origin, bytes_per_second, true)
-            }
             (Pending::Ping, Reply::Pong { grant }) => {
                 let has_lease = grant
                     .is_some_and(|grant| grant.epoch == self.context.pool.get_epoch(origin.responder.node));
-                self.apply_pong(origin, None, has_lease)
+                self.apply_pong(origin, has_lease)
             }
-            (Pending::Ping, _) => self.apply_pong(origin, None, true),
+            (Pending::Ping, _) => self.apply_pong(origin, true),
             (Pending::Ring { attempt_id }, reply) => {
                 let offer = match reply {
                     Reply::Ring { ring, grant } => Ok(RingOffer::new(ring, grant, sent_at, self.context.now)),
@@ -290,13 +287,13 @@ impl State {
         }
     }
 
-    fn apply_pong(&mut self, origin: Origin, bytes_per_second: Option<u64>, may_have_lease: bool) {
+    fn apply_pong(&mut self, origin: Origin, may_have_lease: bool) {
         let node = origin.responder.node;
         let (now, previous_cause) = (self.context.now, self.context.health.find_cause(node));
         let round_trip = self.record_round_trip(origin);
         let verdict = if may_have_lease {
             let min_round_trip = self.context.pool.get_min_round_trip(node);
-            self.context.health.judge_ping(node, round_trip, min_round_trip, bytes_per_second, now)
+            self.context.health.judge_ping(node, round_trip, min_round_trip, now)
         } else {
             Verdict::NoLease
         };
@@ -312,8 +309,7 @@ impl State {
         });
         self.context.pool.watch_stalled_connections(node);
         // A node whose clock stood still may not know of its removal, so another one is asked during the hold time.
-        let is_holding =
-            |cause| matches!(cause, Some(Cause::Degraded(Verdict::Passed | Verdict::UnknownLink)));
+        let is_holding = |cause| matches!(cause, Some(Cause::Degraded(Verdict::Passed)));
         if !is_holding(previous_cause)
             && is_holding(self.context.health.find_cause(node))
             && let Some(connection) = self.choose_any_connection()

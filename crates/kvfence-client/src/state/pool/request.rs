@@ -69,6 +69,7 @@ pub(in crate::state) enum Pending {
     Ping,
     /// A ping whose reply matters only for its ring version.
     RingVersion,
+    LinkRate,
     Ring {
         attempt_id: u64,
     },
@@ -102,7 +103,9 @@ impl Pending {
             Self::Reserve(reserve) => (&reserve.call, RequestKind::Reserve, reserve.indexes.clone()),
             Self::Ages { call, indexes } => (call, RequestKind::Ages, indexes.clone()),
             Self::Commit { call, index } => (call, RequestKind::Commit, vec![*index]),
-            Self::Recheck { .. } | Self::Ping | Self::RingVersion | Self::Ring { .. } => return None,
+            Self::Recheck { .. } | Self::Ping | Self::RingVersion | Self::LinkRate | Self::Ring { .. } => {
+                return None;
+            }
         };
         Some(AwaitedBlocks { call: *call, kind, indexes })
     }
@@ -142,7 +145,8 @@ impl Pending {
                     && outcomes.len() == accepted_count.saturating_sub(reserve.context_count)
             }
             (Self::Commit { .. }, Reply::Committed { .. })
-            | (Self::Ping | Self::RingVersion, Reply::Pong { .. } | Reply::LinkRate { .. })
+            | (Self::Ping | Self::RingVersion, Reply::Pong { .. })
+            | (Self::LinkRate, Reply::LinkRate { .. })
             | (Self::Ring { .. }, Reply::Ring { .. })
             | (_, Reply::Rejected(_)) => true,
             _ => false,

@@ -173,7 +173,9 @@ impl<'a> Writer<'a> {
             session.report_delivery(self.read_delivery(), now);
         }
         session.poll_disk(now, |request_id, response| pending.push(request_id, &response, None));
-        if let Some(response) = session.take_ring_notice(rand::random) {
+        for response in
+            session.take_ring_notice(rand::random).into_iter().chain(session.take_link_notice(now))
+        {
             pending.push(0, &response, None);
         }
         while !membership_calls.is_empty()

@@ -1,16 +1,22 @@
 //! The backlog, the node's only load signal: what a tenant waits, which gets are queued, when writes are shed.
+//!
+//! Only what all clients share counts: the link and the threads. The route to one host does not, because the node sees
+//! only its own share of that host's link, which grows when other nodes finish.
 
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
-use super::flow::Flow;
+use super::flow::{Flow, Transfer};
 use super::shares::{MOVE_TENANT, ShareId, Tenant};
 use super::state::Scheduler;
 use super::types::{ConnectionId, TransferId};
 
 /// A saturated thread sheds writes while its queued payload needs longer than this.
 const MAX_THREAD_BACKLOG: Duration = Duration::from_millis(50);
+
+/// While the link has a limit, all clients test it at once. This many suffice, also if one has a slow link itself.
+const MAX_TRIAL_COUNT: usize = 2;
 
 /// The payload that a get or a ping asks for.
 #[derive(Clone, Debug)]
@@ -43,7 +49,7 @@ pub struct Decision {
 pub struct Load {
     /// The link's configured or estimated rate; `None` if it has never been saturated.
     pub link_bytes_per_second: Option<f64>,
-    /// The longest time that the link, a thread or the route to a host needs for its backlog.
+    /// The longest time that the link or a thread needs for its backlog.
     pub backlog: Duration,
     /// The payload that waits for a grant.
     pub queued_bytes: u64,
@@ -104,9 +110,9 @@ impl Backlog {
     }
 }
 
-/// The backlogs of the link, of the route to a connection's host and of its thread.
+/// The backlogs of the link and of a connection's thread.
 struct Forecast {
-    backlogs: [Backlog; 3],
+    backlogs: [Backlog; 2],
     competitor_count: usize,
 }
 
@@ -130,7 +136,8 @@ impl Scheduler {
 
     /// Queues the leading blocks of `demand` that can be sent in time. Call [`Self::take_grant`] afterwards.
     pub fn admit(&mut self, connection: ConnectionId, demand: &Demand, now: Timestamp) -> Decision {
-        if demand.tenant.as_deref().is_some_and(|tenant| tenant != MOVE_TENANT) {
+        let is_get = demand.tenant.as_deref().is_some_and(|tenant| tenant != MOVE_TENANT);
+        if is_get {
             self.demand.record_uses(demand.block_count as u64 * demand.block_bytes, now);
         }
         let forecast = self.create_forecast(connection, &demand.tenant, now);
@@ -146,10 +153,20 @@ impl Scheduler {
         let (transfer, byte_count) = (self.last_transfer, block_count as u64 * demand.block_bytes);
         if byte_count > 0 {
             self.change_queues(connection, now, |flow, shares| {
-                flow.push_transfer(shares.add_transfer(&demand.tenant), transfer, byte_count);
+                let transfer = Transfer { id: transfer, byte_count, requested_at: is_get.then_some(now) };
+                flow.push_transfer(shares.add_transfer(&demand.tenant), transfer);
             });
         }
         Decision { wait, block_count, transfer }
+    }
+
+    /// Whether the payload of a ping on `connection` would show nothing that the queued ones of others do not.
+    pub fn has_enough_trials(&self, connection: ConnectionId) -> bool {
+        let share = self.shares.find(&None);
+        let has_ping = |&&other: &&ConnectionId| {
+            other != connection && self.flows[other].queues.iter().any(|queue| Some(queue.share) == share)
+        };
+        self.monitor.limit().is_some() && self.backlogged.iter().filter(has_ping).count() >= MAX_TRIAL_COUNT
     }
 
     /// Whether the thread of `connection` should spend its time on reads alone. A full link sheds
@@ -162,7 +179,6 @@ impl Scheduler {
     pub fn collect_load(&self, now: Timestamp) -> Load {
         let mut load = Load { link_bytes_per_second: self.get_link_rate(), ..Load::default() };
         let mut link = Backlog::new(self.get_link_rate());
-        let mut hosts = std::collections::BTreeMap::new();
         let mut tenants: Vec<_> = self.shares.iter_tenants().map(|(tenant, id)| (id, tenant, 0)).collect();
         tenants.sort_by_key(|&(id, ..)| id);
         for flow in self.iter_backlogged_flows() {
@@ -174,17 +190,14 @@ impl Scheduler {
                     tenants[index].2 += queue.byte_count;
                 }
             }
-            match self.get_host_rate(flow, now) {
-                _ if flow.is_stalled => {}
-                None => link.add_flow(flow, None),
-                rate => hosts.entry(flow.host_index).or_insert(Backlog::new(rate)).add_flow(flow, None),
+            if !flow.is_stalled && !self.is_limited_by_route(flow, now) {
+                link.add_flow(flow, None);
             }
         }
         let threads: Vec<_> =
             (0..self.threads.len()).map(|index| self.estimate_thread_backlog(index)).collect();
         load.overloaded_thread_count = threads.iter().filter(|&&time| time > MAX_THREAD_BACKLOG).count();
-        let paths = hosts.values().chain([&link]).map(Backlog::estimate_drain_time);
-        load.backlog = paths.chain(threads).max().unwrap_or_default();
+        load.backlog = threads.into_iter().fold(link.estimate_drain_time(), Duration::max);
         tenants.retain(|&(.., byte_count)| byte_count > 0);
         load.tenant_queued_bytes =
             tenants.into_iter().map(|(_, name, count)| (name.clone(), count)).collect();
@@ -199,10 +212,9 @@ impl Scheduler {
         self.configured_link_rate.or(self.link.bytes_per_second())
     }
 
-    /// Returns the rate of the route to the host of `flow`, if that route is its bottleneck.
-    fn get_host_rate(&self, flow: &Flow, now: Timestamp) -> Option<f64> {
-        let path = &self.hosts[flow.host_index].path;
-        path.bytes_per_second().filter(|_| path.is_saturated(now))
+    /// Whether the payload of `flow` waits for the route to its host, and so delays no other host.
+    fn is_limited_by_route(&self, flow: &Flow, now: Timestamp) -> bool {
+        self.hosts[flow.host_index].path.is_saturated(now)
     }
 
     fn estimate_thread_backlog(&self, thread_index: usize) -> Duration {
@@ -219,17 +231,13 @@ impl Scheduler {
     fn create_forecast(&self, connection: ConnectionId, tenant: &Tenant, now: Timestamp) -> Forecast {
         let (own_flow, share) = (&self.flows[connection], self.shares.find(tenant));
         let mut link = Backlog::new(self.get_link_rate());
-        let mut host = Backlog::new(self.get_host_rate(own_flow, now));
         let mut thread = Backlog::new(self.threads[own_flow.thread_index].get_bytes_per_second());
-        if [link, host, thread].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
+        if [link, thread].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
             for flow in self.iter_backlogged_flows() {
                 if flow.is_stalled && !std::ptr::eq(flow, own_flow) {
                     continue;
                 }
-                if flow.host_index == own_flow.host_index {
-                    host.add_flow(flow, share);
-                }
-                if flow.host_index == own_flow.host_index || self.get_host_rate(flow, now).is_none() {
+                if flow.host_index == own_flow.host_index || !self.is_limited_by_route(flow, now) {
                     link.add_flow(flow, share);
                 }
                 if flow.thread_index == own_flow.thread_index {
@@ -241,6 +249,6 @@ impl Scheduler {
         if link.estimate_drain_time().is_zero() && !self.link.is_saturated(now) {
             link.bytes_per_second = self.configured_link_rate;
         }
-        Forecast { backlogs: [link, host, thread], competitor_count: self.shares.count_competitors(share) }
+        Forecast { backlogs: [link, thread], competitor_count: self.shares.count_competitors(share) }
     }
 }

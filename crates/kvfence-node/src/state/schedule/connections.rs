@@ -8,6 +8,7 @@ use kvfence_core::time::Timestamp;
 use slab::Slab;
 
 use super::flow::{Flow, FlowState};
+use super::link_monitor::{Acknowledgement, LinkMonitor};
 use super::path::Path;
 use super::shares::Shares;
 use super::state::{Host, Scheduler};
@@ -35,6 +36,7 @@ impl Scheduler {
         Self {
             configured_link_rate: link_bytes_per_second,
             link: Path::new(MIN_LINK_HOST_COUNT, TARGET_DELAY),
+            monitor: LinkMonitor::default(),
             move_bytes: 0,
             uploads: Uploads::default(),
             hosts: Slab::new(),
@@ -59,6 +61,7 @@ impl Scheduler {
                 path,
                 connection_count: 0,
                 backlogged_count: 0,
+                episode: None,
             })
         });
         self.hosts[host_index].connection_count += 1;
@@ -148,10 +151,18 @@ impl Scheduler {
         now: Timestamp,
     ) -> Option<Duration> {
         let flow = &mut self.flows[connection];
-        let (delivered_bytes, granted_at) = flow.acknowledge(delivery.unacknowledged_bytes);
+        let (delivered_bytes, last_grant) = flow.acknowledge(delivery.unacknowledged_bytes);
+        if let Some((grant, episode)) = last_grant.zip(self.hosts[flow.host_index].episode.as_mut()) {
+            let acknowledgement = Acknowledgement {
+                byte_count: delivered_bytes,
+                latency: now.duration_since(grant.granted_at),
+                age: grant.requested_at.map(|time| now.duration_since(time)),
+            };
+            self.monitor.record_acknowledgement(acknowledgement, episode, now);
+        }
         let lateness = flow.report_at.map_or(Duration::ZERO, |time| now.duration_since(time));
         let is_late = lateness > MAX_REPORT_LATENESS;
-        let granted_at = granted_at.filter(|_| !is_late);
+        let granted_at = last_grant.map(|grant| grant.granted_at).filter(|_| !is_late);
         if delivered_bytes > 0 {
             flow.progress_at = now;
         }
@@ -160,6 +171,7 @@ impl Scheduler {
         let stall_timeout = MIN_STALL_TIMEOUT.max(4 * host_latency.max(self.link.latency()));
         let is_in_flight = flow.in_flight_bytes() > 0;
         flow.is_stalled = is_in_flight && (delivery.is_blocked || silence > stall_timeout);
+        flow.is_blocked = delivery.is_blocked;
         let interval = if flow.is_stalled {
             MIN_STALLED_REPORT_INTERVAL.max(silence / 4)
         } else if self.hosts[host_index].is_same_host {
@@ -192,13 +204,14 @@ impl Scheduler {
         }
     }
 
-    /// Returns the rate at which the link, or the route to the connection's host, was last saturated, unless payload
-    /// for any host has been faster since. The estimate outlives the traffic, because clients leave a slow node.
-    pub fn estimate_link_rate(&self, connection: ConnectionId) -> Option<f64> {
-        let host = Some(&self.hosts[self.flows[connection].host_index]).filter(|host| !host.is_same_host)?;
-        let rate =
-            self.link.bytes_per_second().into_iter().chain(host.path.bytes_per_second()).reduce(f64::min)?;
-        Some(rate.max(self.link.last_rate_sample()))
+    /// Returns the most bytes per second that the link carries, if that has made gets late.
+    pub fn get_link_limit(&self) -> Option<u64> {
+        self.monitor.limit()
+    }
+
+    /// Returns bytes per second that the link has recently carried to a typical host.
+    pub fn compute_recent_link_rate(&self) -> u64 {
+        self.monitor.compute_recent_rate()
     }
 
     /// Returns a connection that got a grant, and should call [`Self::take_grant`] unless it has done so.

@@ -91,7 +91,7 @@ impl Scheduler {
             && !self.link.is_window_full_without(self.move_bytes, now)
             && self.get_open_window(flow.host_index, now).is_some()
         {
-            let transfer = queue.transfers[0].0;
+            let transfer = queue.transfers[0].id;
             self.mark_inactive(connection);
             self.issue_grant(connection, transfer, now);
         }

@@ -8,10 +8,27 @@ use super::shares::{ShareId, Shares};
 use super::thread::Candidate;
 use super::types::{ConnectionId, Route, SendGrant, TransferId};
 
-/// The transfers of one tenant, in arrival order, each with the bytes that no grant covers yet.
+pub(super) struct Transfer {
+    pub(super) id: TransferId,
+    /// The bytes that no grant covers yet.
+    pub(super) byte_count: u64,
+    /// `None` for a move or a ping, which no caller waits for.
+    pub(super) requested_at: Option<Timestamp>,
+}
+
+/// The unacknowledged part of a grant.
+#[derive(Clone, Copy)]
+pub(super) struct SentGrant {
+    byte_count: u64,
+    pub(super) granted_at: Timestamp,
+    /// That of its transfer.
+    pub(super) requested_at: Option<Timestamp>,
+}
+
+/// The transfers of one tenant, in arrival order.
 pub(super) struct Queue {
     pub(super) share: ShareId,
-    pub(super) transfers: VecDeque<(TransferId, u64)>,
+    pub(super) transfers: VecDeque<Transfer>,
     pub(super) byte_count: u64,
 }
 
@@ -37,6 +54,10 @@ pub(super) struct Flow {
     pub(super) open_transfer: Option<TransferId>,
     /// Whether the reader holds up the payload. It then counts in no window and no other reader's wait.
     pub(super) is_stalled: bool,
+    /// Whether it is stalled by a closed receive window.
+    pub(super) is_blocked: bool,
+    /// Whether it has payload in flight on the link, and an open receive window.
+    pub(super) is_sending: bool,
     /// The bytes that the windows count for this flow.
     pub(super) counted_bytes: u64,
     /// Those of them that are moves on the link.
@@ -47,8 +68,7 @@ pub(super) struct Flow {
     /// Whether the scheduler's list of flows with a backlog has this one.
     pub(super) is_listed: bool,
     segment_bytes: u64,
-    /// The unacknowledged bytes of each grant, with its time.
-    grants: VecDeque<(u64, Timestamp)>,
+    grants: VecDeque<SentGrant>,
     in_flight_bytes: u64,
 }
 
@@ -62,6 +82,8 @@ impl Flow {
             charged_share: None,
             open_transfer: None,
             is_stalled: false,
+            is_blocked: false,
+            is_sending: false,
             counted_bytes: 0,
             counted_move_bytes: 0,
             progress_at: Timestamp::ZERO,
@@ -77,21 +99,23 @@ impl Flow {
         self.in_flight_bytes
     }
 
-    pub(super) fn push_transfer(&mut self, share: ShareId, id: TransferId, byte_count: u64) {
+    pub(super) fn push_transfer(&mut self, share: ShareId, transfer: Transfer) {
         let index = self.queues.iter().position(|queue| queue.share == share).unwrap_or_else(|| {
             self.queues.push(Queue { share, transfers: VecDeque::new(), byte_count: 0 });
             self.queues.len() - 1
         });
-        self.queues[index].transfers.push_back((id, byte_count));
-        self.queues[index].byte_count += byte_count;
+        self.queues[index].byte_count += transfer.byte_count;
+        self.queues[index].transfers.push_back(transfer);
     }
 
     /// Sets the bytes left of a transfer, if it exists, and removes it at 0.
     pub(super) fn resize_transfer(&mut self, id: TransferId, byte_count: u64, shares: &mut Shares) {
         for queue in &mut self.queues {
-            let Ok(index) = queue.transfers.binary_search_by_key(&id, |&(id, _)| id) else { continue };
+            let Ok(index) = queue.transfers.binary_search_by_key(&id, |transfer| transfer.id) else {
+                continue;
+            };
             queue.byte_count += byte_count;
-            queue.byte_count -= std::mem::replace(&mut queue.transfers[index].1, byte_count);
+            queue.byte_count -= std::mem::replace(&mut queue.transfers[index].byte_count, byte_count);
             if byte_count == 0 {
                 queue.transfers.remove(index);
                 shares.remove_transfer(queue.share);
@@ -103,7 +127,7 @@ impl Flow {
     pub(super) fn iter_candidates(&self, connection: ConnectionId) -> impl Iterator<Item = Candidate> {
         self.queues.iter().map(move |queue| Candidate {
             share: queue.share,
-            transfer: queue.transfers[0].0,
+            transfer: queue.transfers[0].id,
             connection,
             host_index: self.host_index,
         })
@@ -117,33 +141,33 @@ impl Flow {
         now: Timestamp,
     ) -> (ShareId, u64) {
         let transfer = self.open_transfer.unwrap_or(transfer);
-        let queue = self.queues.iter_mut().find(|queue| queue.transfers[0].0 == transfer);
+        let queue = self.queues.iter_mut().find(|queue| queue.transfers[0].id == transfer);
         let queue = queue.expect("the transfer is first in its queue");
-        let (transfer, remaining_bytes) = &mut queue.transfers[0];
+        let Transfer { id, byte_count: remaining_bytes, requested_at } = &mut queue.transfers[0];
         let byte_count = grant_bytes.min(*remaining_bytes);
         *remaining_bytes -= byte_count;
         queue.byte_count -= byte_count;
         self.charged_share = Some(queue.share);
-        self.state = FlowState::Granted(SendGrant { transfer: *transfer, byte_count });
+        self.state = FlowState::Granted(SendGrant { transfer: *id, byte_count });
         if self.in_flight_bytes == 0 {
             self.progress_at = now;
         }
         self.in_flight_bytes += byte_count;
-        self.grants.push_back((byte_count, now));
+        self.grants.push_back(SentGrant { byte_count, granted_at: now, requested_at: *requested_at });
         (queue.share, byte_count)
     }
 
     /// Begins to send under `grant`. Its latency counts from now, because the wait for the thread is no queue of a path.
     pub(super) fn begin_sending(&mut self, grant: SendGrant, now: Timestamp) {
         self.state = FlowState::Sending(grant);
-        if let Some((_, granted_at)) = self.grants.back_mut() {
+        if let Some(SentGrant { granted_at, .. }) = self.grants.back_mut() {
             *granted_at = now;
         }
     }
 
     /// Takes back the `byte_count` bytes that the last grant did not use.
     pub(super) fn shorten_last_grant(&mut self, byte_count: u64) {
-        let Some((grant_bytes, _)) = self.grants.back_mut() else { return };
+        let Some(SentGrant { byte_count: grant_bytes, .. }) = self.grants.back_mut() else { return };
         let byte_count = byte_count.min(*grant_bytes);
         *grant_bytes -= byte_count;
         self.in_flight_bytes -= byte_count;
@@ -152,32 +176,32 @@ impl Flow {
         }
     }
 
-    /// Returns the newly delivered bytes, and the time of the last grant of which some were acknowledged.
-    pub(super) fn acknowledge(&mut self, unacknowledged_bytes: u64) -> (u64, Option<Timestamp>) {
+    /// Returns the newly delivered bytes, and the last grant of which some were acknowledged.
+    pub(super) fn acknowledge(&mut self, unacknowledged_bytes: u64) -> (u64, Option<SentGrant>) {
         let previous_bytes = self.in_flight_bytes;
         let untaken_bytes = if let FlowState::Granted(grant) = self.state { grant.byte_count } else { 0 };
-        let granted_at = self.release(unacknowledged_bytes + untaken_bytes);
+        let last_grant = self.release(unacknowledged_bytes + untaken_bytes);
         // A receiver may delay the acknowledgement of a single segment by 40 ms.
         if unacknowledged_bytes <= self.segment_bytes {
             self.release(untaken_bytes);
         }
-        (previous_bytes - self.in_flight_bytes, granted_at)
+        (previous_bytes - self.in_flight_bytes, last_grant)
     }
 
     /// Releases the oldest bytes until `remaining_bytes` are in flight.
-    fn release(&mut self, remaining_bytes: u64) -> Option<Timestamp> {
-        let mut last_granted_at = None;
+    fn release(&mut self, remaining_bytes: u64) -> Option<SentGrant> {
+        let mut last_grant = None;
         while self.in_flight_bytes > remaining_bytes
-            && let Some((grant_bytes, granted_at)) = self.grants.front_mut()
+            && let Some(grant) = self.grants.front_mut()
         {
-            let byte_count = (self.in_flight_bytes - remaining_bytes).min(*grant_bytes);
+            let byte_count = (self.in_flight_bytes - remaining_bytes).min(grant.byte_count);
             self.in_flight_bytes -= byte_count;
-            *grant_bytes -= byte_count;
-            last_granted_at = Some(*granted_at);
-            if *grant_bytes == 0 {
+            grant.byte_count -= byte_count;
+            last_grant = Some(*grant);
+            if grant.byte_count == 0 {
                 self.grants.pop_front();
             }
         }
-        last_granted_at
+        last_grant
     }
 }

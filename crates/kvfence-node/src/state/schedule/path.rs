@@ -64,8 +64,6 @@ pub(super) struct Path {
     window_bytes: Option<u64>,
     bytes_per_second: Option<f64>,
     rate_samples: VecDeque<f64>,
-    /// The rate of the last interval, with or without a queue. The path carries at least that.
-    last_rate_sample: f64,
     mean_rate: f64,
     queued_interval_count: usize,
     saturated_until: Timestamp,
@@ -94,7 +92,6 @@ impl Path {
             window_bytes: None,
             bytes_per_second: None,
             rate_samples: VecDeque::new(),
-            last_rate_sample: 0.0,
             mean_rate: 0.0,
             queued_interval_count: 0,
             saturated_until: Timestamp::ZERO,
@@ -111,10 +108,6 @@ impl Path {
     /// `None` until the first saturation.
     pub(super) fn bytes_per_second(&self) -> Option<f64> {
         self.bytes_per_second
-    }
-
-    pub(super) fn last_rate_sample(&self) -> f64 {
-        self.last_rate_sample
     }
 
     /// The moving average of the intervals' rates.
@@ -242,7 +235,6 @@ impl Path {
         let sample = interval.delivered_bytes as f64 / interval.busy_time.as_secs_f64();
         // A stalled connection's bytes arrive outside the busy time, so they would overstate a very slow path.
         let min_rate = sample.min(interval.max_in_flight_bytes as f64 / self.latency.as_secs_f64());
-        self.last_rate_sample = min_rate;
         self.mean_rate += (sample - self.mean_rate) * MEAN_RATE_WEIGHT;
         if sample < self.upload_rate * MIN_UPLOAD_RATE_SHARE {
             self.base_latencies = [Some(self.latency); 2];

@@ -9,6 +9,7 @@ use kvfence_core::time::Timestamp;
 use slab::Slab;
 
 use super::flow::Flow;
+use super::link_monitor::{Episode, LinkMonitor};
 use super::path::Path;
 use super::shares::{ShareId, Shares};
 use super::thread::Thread;
@@ -23,6 +24,8 @@ pub(super) struct Host {
     pub(super) connection_count: usize,
     /// Its connections with payload that is queued or in flight.
     pub(super) backlogged_count: usize,
+    /// `None` unless it has a backlog, of which some has been sent over the link.
+    pub(super) episode: Option<Episode>,
 }
 
 impl Index<ConnectionId> for Slab<Flow> {
@@ -43,6 +46,7 @@ impl IndexMut<ConnectionId> for Slab<Flow> {
 pub struct Scheduler {
     pub(super) configured_link_rate: Option<f64>,
     pub(super) link: Path,
+    pub(super) monitor: LinkMonitor,
     /// The bytes of moves in the link's window.
     pub(super) move_bytes: u64,
     pub(super) uploads: Uploads,
@@ -72,6 +76,7 @@ impl Scheduler {
     pub(super) fn update_flow(&mut self, connection: ConnectionId, now: Timestamp) {
         let flow = &mut self.flows[connection];
         flow.is_stalled &= flow.in_flight_bytes() > 0;
+        flow.is_blocked &= flow.is_stalled;
         let byte_count = if flow.is_stalled { 0 } else { flow.in_flight_bytes() };
         let (previous_bytes, host_index) =
             (std::mem::replace(&mut flow.counted_bytes, byte_count), flow.host_index);
@@ -79,11 +84,23 @@ impl Scheduler {
         let move_bytes = if is_move { byte_count } else { 0 };
         self.move_bytes =
             self.move_bytes - std::mem::replace(&mut flow.counted_move_bytes, move_bytes) + move_bytes;
+        let is_sending =
+            flow.in_flight_bytes() > 0 && !flow.is_blocked && !self.hosts[host_index].is_same_host;
+        let was_sending = std::mem::replace(&mut flow.is_sending, is_sending);
         let is_backlogged = !flow.queues.is_empty() || flow.in_flight_bytes() > 0;
         match (std::mem::replace(&mut flow.is_listed, is_backlogged), is_backlogged) {
             (false, true) => self.insert_backlogged(connection, host_index),
             (true, false) => self.remove_backlogged(connection, host_index),
             _ => {}
+        }
+        if was_sending != is_sending {
+            self.monitor.count_sender(is_sending, now);
+        }
+        let host = &mut self.hosts[host_index];
+        if is_sending {
+            host.episode.get_or_insert(Episode::new(now));
+        } else if let Some(episode) = host.episode.take_if(|_| host.backlogged_count == 0) {
+            self.monitor.finish_episode(episode, now);
         }
         if previous_bytes != byte_count {
             self.update_paths(host_index, |path| path.update_in_flight(previous_bytes, byte_count, now));

@@ -133,12 +133,24 @@ fn queue_disk_reads(
     indexes.truncate(queued_count);
 }
 
+pub(super) fn measure_link(node: &NodeState, now: Timestamp) -> Reply {
+    node.scheduler().update(now, |scheduler, _| Reply::LinkRate {
+        recent_rate: scheduler.compute_recent_link_rate(),
+        limit: scheduler.get_link_limit(),
+    })
+}
+
+/// Returns the reply if it has no payload.
 pub(super) fn admit_ping(
+    node: &NodeState,
     transfers: &mut TransferQueue,
     request_id: u64,
     payload_bytes: usize,
     now: Timestamp,
-) -> Result<(), Rejection> {
+) -> Result<Option<Reply>, Rejection> {
+    if transfers.scheduled().update(now, |scheduler, id, _| scheduler.has_enough_trials(id)) {
+        return Ok(Some(Reply::Pong { grant: node.get_grant(now) }));
+    }
     let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
     let block_count = usize::from(!transfers.is_full());
     let demand = Demand { tenant: None, block_bytes: payload_bytes as u64, block_count, max_wait, timeout };
@@ -146,5 +158,5 @@ pub(super) fn admit_ping(
         return Err(Rejection::Overloaded);
     };
     transfers.insert(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes });
-    Ok(())
+    Ok(None)
 }

@@ -247,7 +247,9 @@ impl TransferQueue {
     }
 
     pub(super) fn report_delivery(&mut self, mut delivery: Delivery, now: Timestamp) {
-        delivery.unacknowledged_bytes += self.count_unwritten_bytes();
+        // The cancelled part of a grant would look delivered, so it counts until the grant ends.
+        delivery.unacknowledged_bytes +=
+            self.active.map_or(0, |active| active.grant.byte_count - active.sent_bytes);
         let interval =
             self.scheduled.update(now, |scheduler, id, now| scheduler.report_delivery(id, delivery, now));
         self.report_at = interval.map(|interval| now + interval);

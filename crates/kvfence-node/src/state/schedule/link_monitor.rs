@@ -1,0 +1,192 @@
+//! Measures the two rates that a node states about its link. `journal/link-statements.md` has the reasons.
+//!
+//! The *limit* is the fastest that payload has gone to any host while gets were late. It outlives the traffic, because
+//! clients leave a slow node. One client's slow link cannot keep it low: faster payload to any other host raises it.
+//!
+//! The *recent rate* is what the fastest quarter of the last gets' bytes had on the way to their hosts.
+//! No host gets more than the
+//! link carries, so a healthy link's limit is at least the recent rate of an equal one, however busy either is.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+/// The sending time of one measurement.
+const PERIOD: Duration = Duration::from_millis(200);
+/// This many consecutive late periods set the limit. A burst or a pause has fewer.
+const LATE_PERIOD_COUNT: usize = 3;
+/// A period is late if its average byte was acknowledged this long after its get, plus [`SLOW_START_ROUND_TRIPS`].
+const LATE_AGE: Duration = Duration::from_millis(40);
+/// The round trips in which TCP opens its window for a get. That time says nothing about the link's rate.
+const SLOW_START_ROUND_TRIPS: u32 = 4;
+/// A longer latency is no round trip, but the queue of a link that has just become very slow.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// Each change of the limit is sent to every client, so only a rate that exceeds it by this factor raises it.
+const RAISE_FACTOR: f64 = 1.5;
+/// Only one below it by this factor lowers it. Where the clients' links are the bottleneck, rates keep varying by less.
+const LOWER_FACTOR: f64 = 3.0;
+/// A rate of this many times the limit removes it. The send window still fits the limit, and may have held that rate.
+const REPAIR_FACTOR: f64 = 8.0;
+/// A traffic shaper lets an idle link send about this much at once, so a short transfer can be faster than its link.
+const BURST_TIME: Duration = Duration::from_millis(2);
+/// The same for a shaper with a very low rate, whose burst takes longer.
+const MAX_BURST_BYTES: u64 = 1 << 20;
+/// The episodes of the recent rate. They are few, so that it follows a change of all links before any node has a limit.
+const RECENT_EPISODE_COUNT: usize = 16;
+
+/// The payload for one host from its first grant until it has no backlog, or for one [`PERIOD`].
+#[derive(Clone, Copy)]
+pub(super) struct Episode {
+    started_at: Timestamp,
+    byte_count: u64,
+    get_bytes: u64,
+}
+
+impl Episode {
+    pub(super) fn new(now: Timestamp) -> Self {
+        Self { started_at: now, byte_count: 0, get_bytes: 0 }
+    }
+
+    fn compute_rate(&self, now: Timestamp) -> f64 {
+        self.byte_count as f64 / (now.duration_since(self.started_at) + BURST_TIME).as_secs_f64()
+    }
+}
+
+/// Payload that a client on another host has acknowledged.
+pub(super) struct Acknowledgement {
+    pub(super) byte_count: u64,
+    /// The time since its grant.
+    pub(super) latency: Duration,
+    /// The time since its get; `None` for a move or a ping, which no caller waits for.
+    pub(super) age: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Period {
+    sending_time: Duration,
+    byte_count: u64,
+    get_bytes: u64,
+    /// The sum of the ages of `get_bytes`.
+    age_seconds: f64,
+    min_latency: Option<Duration>,
+    /// The highest rate to a single host.
+    peak_rate: f64,
+}
+
+impl Period {
+    /// Returns whether the gets were late; `None` if there were none.
+    fn is_late(&self) -> Option<bool> {
+        let max_age = LATE_AGE + self.min_latency?.min(MAX_ROUND_TRIP) * SLOW_START_ROUND_TRIPS;
+        (self.get_bytes > 0).then(|| self.age_seconds / self.get_bytes as f64 > max_age.as_secs_f64())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LinkMonitor {
+    /// The connections with payload in flight and an open receive window.
+    sender_count: usize,
+    updated_at: Timestamp,
+    period: Period,
+    /// The highest rate of each of the last consecutive late periods.
+    late_rates: VecDeque<f64>,
+    /// The rate and the gets' bytes of the last episodes, newest first.
+    recent_episodes: VecDeque<(f64, u64)>,
+    limit: Option<u64>,
+}
+
+impl LinkMonitor {
+    /// The most bytes per second that the link carries; `None` unless that has made gets late.
+    pub(super) fn limit(&self) -> Option<u64> {
+        self.limit
+    }
+
+    /// Returns the recent rate in bytes per second, or 0 before the first get.
+    pub(super) fn compute_recent_rate(&self) -> u64 {
+        let mut episodes = Vec::from(self.recent_episodes.clone());
+        episodes.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let mut remaining_bytes = episodes.iter().map(|episode| episode.1).sum::<u64>() / 4;
+        let quartile = episodes.into_iter().find(|episode| {
+            remaining_bytes = remaining_bytes.saturating_sub(episode.1);
+            remaining_bytes == 0
+        });
+        quartile.map_or(0, |episode| episode.0 as u64)
+    }
+
+    /// Records that a connection has begun or ceased to send.
+    pub(super) fn count_sender(&mut self, is_sending: bool, now: Timestamp) {
+        self.advance_time(now);
+        self.sender_count = if is_sending { self.sender_count + 1 } else { self.sender_count - 1 };
+    }
+
+    fn advance_time(&mut self, now: Timestamp) {
+        let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
+        if self.sender_count > 0 {
+            self.period.sending_time += elapsed;
+        }
+    }
+
+    pub(super) fn finish_episode(&mut self, episode: Episode, now: Timestamp) {
+        if episode.get_bytes > 0 {
+            self.recent_episodes.truncate(RECENT_EPISODE_COUNT - 1);
+            self.recent_episodes.push_front((episode.compute_rate(now), episode.get_bytes));
+        }
+    }
+
+    /// `episode` is that of the acknowledging host.
+    pub(super) fn record_acknowledgement(
+        &mut self,
+        acknowledgement: Acknowledgement,
+        episode: &mut Episode,
+        now: Timestamp,
+    ) {
+        let Acknowledgement { byte_count, latency, age } = acknowledgement;
+        self.advance_time(now);
+        episode.byte_count += byte_count;
+        let period = &mut self.period;
+        period.byte_count += byte_count;
+        period.min_latency = Some(period.min_latency.map_or(latency, |minimum| minimum.min(latency)));
+        if let Some(age) = age {
+            episode.get_bytes += byte_count;
+            period.get_bytes += byte_count;
+            period.age_seconds += byte_count as f64 * age.as_secs_f64();
+        }
+        if episode.byte_count >= MAX_BURST_BYTES {
+            let rate = episode.compute_rate(now);
+            period.peak_rate = period.peak_rate.max(rate);
+            self.check_limit(rate);
+        }
+        if now >= episode.started_at + PERIOD {
+            self.finish_episode(std::mem::replace(episode, Episode::new(now)), now);
+        }
+        if self.period.sending_time >= PERIOD {
+            self.finish_period();
+        }
+    }
+
+    /// Raises or removes the limit if the link has carried `rate`.
+    fn check_limit(&mut self, rate: f64) {
+        if let Some(limit) = self.limit.filter(|&limit| rate > limit as f64 * RAISE_FACTOR) {
+            self.limit = (rate < limit as f64 * REPAIR_FACTOR).then_some(rate as u64);
+            self.late_rates.clear();
+        }
+    }
+
+    fn finish_period(&mut self) {
+        let period = std::mem::take(&mut self.period);
+        let mean_rate = period.byte_count as f64 / period.sending_time.as_secs_f64();
+        self.check_limit(mean_rate);
+        match period.is_late() {
+            Some(true) => self.late_rates.push_front(mean_rate.max(period.peak_rate)),
+            Some(false) => self.late_rates.clear(),
+            None => {}
+        }
+        self.late_rates.truncate(LATE_PERIOD_COUNT);
+        let rate = self.late_rates.iter().copied().fold(0.0, f64::max);
+        if self.late_rates.len() == LATE_PERIOD_COUNT
+            && self.limit.is_none_or(|limit| rate * LOWER_FACTOR < limit as f64)
+        {
+            self.limit = Some(rate as u64);
+        }
+    }
+}
