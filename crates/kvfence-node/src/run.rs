@@ -23,7 +23,7 @@ use crate::io::admin::serve_admin;
 use crate::io::disk::OpenDisk;
 use crate::io::listener::{raise_descriptor_limit, serve_clients};
 use crate::io::node::Node;
-use crate::io::peers::{drain_node, run_moves};
+use crate::io::peers::{drain_node, run_moves, watch_memory_handover};
 use crate::state::handover::Drain;
 use crate::state::store::{Policies, StoreContext};
 
@@ -141,6 +141,7 @@ pub async fn run_reloadable_node(
     tokio::select! {
         () = supervise => Ok(()),
         never = follow_secrets(&node, Membership::clone(&membership), &security_files, client_security) => match never {},
+        never = watch_memory_handover(&node, &membership) => match never {},
         never = moves => match never {},
         never = follow_policies => match never {},
         never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},

@@ -110,6 +110,8 @@ declare_status! {
         is_draining: bool => Gauge("draining"),
         /// Whether the node has registered, and is not ready because the members have yet to hand over its blocks.
         is_filling: bool => Gauge("filling"),
+        /// The highest member revision for which the node has handed over the blocks in its memory.
+        memory_handed_over_revision: u64,
         /// The copies that wait for a receipt from a target.
         outgoing_count: u64 => Gauge("move_pending_blocks", direction = "outgoing"),
         /// The blocks that other nodes have announced to this one.

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use futures_util::future::join_all;
 use kvfence_client::ClientConfig;
 use kvfence_client::admin::{AdminError, fetch_status};
 use kvfence_core::ring::{Member, MemberState, Ring};
 use kvfence_net::NetError;
 use kvfence_node::status::{MembershipStatus, NodeStatus};
+
+use crate::output::{escape_control_characters, format_percentage};
 
 /// Why a member's status is missing.
 pub struct StatusError {
@@ -79,6 +82,13 @@ impl MemberSnapshot {
         }
     }
 
+    /// Returns the size of the node's drives, the share that is used, and the number of blocks on them.
+    pub fn format_disk(&self) -> Option<[String; 3]> {
+        let disk = self.status.as_ref().ok()?.disk.as_ref()?;
+        let used = format_percentage(disk.used_bytes as f64, disk.capacity_bytes as f64);
+        Some([ByteSize(disk.capacity_bytes).to_string(), used, disk.block_count.to_string()])
+    }
+
     /// Returns the epoch without its generation, which all members share.
     pub fn format_short_epoch(&self) -> String {
         format!("{}-{:04x}", self.member.epoch.revision, self.member.epoch.incarnation >> 48)
@@ -148,5 +158,16 @@ pub fn list_warnings(ring: &Ring, snapshots: &[MemberSnapshot]) -> Vec<String> {
         (wait_seconds > 0).then(|| format!("Purges ({pending_count} pending) complete in about {wait_seconds} s; see `kvfence purge --old-nodes-stopped`.")),
         (timeout_count > 0).then(|| format!("{timeout_count} of {member_count} members cannot lower TCP's retransmission timeout; their logs name the remedy")),
     ];
-    warnings.into_iter().flatten().collect()
+    warnings.into_iter().flatten().chain(describe_unhealthy_drives(&statuses)).collect()
+}
+
+fn describe_unhealthy_drives(statuses: &[&NodeStatus]) -> Option<String> {
+    let drives = statuses.iter().flat_map(|status| {
+        let drives = status.disk.iter().flat_map(|disk| &disk.drives).enumerate();
+        drives
+            .filter(|(_, drive)| !drive.is_healthy)
+            .map(|(index, drive)| format!("{} drive {index} ({})", status.name, drive.health))
+    });
+    let list = escape_control_characters(&drives.collect::<Vec<_>>().join(", "));
+    (!list.is_empty()).then(|| format!("Drives out of use, whose blocks are unavailable: {list}."))
 }

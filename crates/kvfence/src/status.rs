@@ -61,6 +61,14 @@ fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
         "MOVES",
     ];
     print_table(header, snapshots.iter().map(format_row))?;
+    let disk_rows: Vec<_> = snapshots.iter().filter_map(format_disk_row).collect();
+    if !disk_rows.is_empty() {
+        print_line("")?;
+        print_table(
+            ["NODE", "DISK", "USED", "BLOCKS", "INDEX", "WRITTEN", "READ", "ERRORS"],
+            disk_rows.into_iter(),
+        )?;
+    }
     for snapshot in snapshots {
         if let Err(error) = &snapshot.status {
             print_line(escape_control_characters(&format!("{}: {}", snapshot.member.name, error.message)))?;
@@ -80,6 +88,16 @@ fn convert_to_json(snapshot: &MemberSnapshot) -> Value {
         "status": snapshot.status.as_ref().ok(),
         "error": snapshot.status.as_ref().err().map(|error| &error.message),
     })
+}
+
+fn format_disk_row(snapshot: &MemberSnapshot) -> Option<[String; 8]> {
+    let ([size, used, blocks], disk) =
+        (snapshot.format_disk()?, snapshot.status.as_ref().ok()?.disk.as_ref()?);
+    let index = format_percentage(disk.index_bytes as f64, disk.index_capacity_bytes as f64);
+    let [written, read] =
+        [disk.written_bytes + disk.copied_bytes, disk.read_bytes].map(|bytes| ByteSize(bytes).to_string());
+    let errors = (disk.read_error_count + disk.write_error_count).to_string();
+    Some([snapshot.member.name.to_string(), size, used, blocks, index, written, read, errors])
 }
 
 fn format_row(snapshot: &MemberSnapshot) -> [String; 12] {

@@ -38,6 +38,7 @@ define_scenario_tests! {
     client_cutoff: "client-cutoff",
     corruption: "corruption",
     credentials: "credentials",
+    disk: "disk",
     drain_faults: "drain-faults",
     duplicate_puts: "duplicate-puts",
     etcd_store_cutoff: "store-cutoff" "--etcd",

@@ -142,6 +142,11 @@ impl World {
         self.context.network.read_clock(client.expect("the group has a client").host)
     }
 
+    /// Returns the prompts of a group's workload.
+    pub fn list_prompts(&self, group_index: usize) -> Vec<KeyChain> {
+        self.context.groups[group_index].iter_prompts().collect()
+    }
+
     /// Returns the ended calls of a group.
     pub fn get_records(&self, group_index: usize) -> &[CallRecord] {
         &self.context.groups[group_index].records

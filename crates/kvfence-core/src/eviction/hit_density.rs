@@ -253,6 +253,26 @@ impl<V> HitDensityPolicy<V> {
         self.compare_fronts(BY_TENANT, index * CLASS_QUEUE_COUNT, &ranking, limit)
     }
 
+    /// Returns the next victim that is not spared, among all blocks or those of `tenant`. It looks at only the oldest
+    /// block of each class.
+    pub fn select_other_victim(
+        &self,
+        tenant: Option<u64>,
+        is_spared: impl Fn(BlockId) -> bool,
+    ) -> Option<BlockId> {
+        let (family, first_index) = match tenant {
+            Some(tenant) => (BY_TENANT, self.tenants.find_index(tenant)? * CLASS_QUEUE_COUNT),
+            None => (BY_CLASS, 0),
+        };
+        let fronts = (first_index..first_index + CLASS_QUEUE_COUNT)
+            .filter_map(|index| self.queues.get_front(family, index));
+        let ranking = self.create_ranking();
+        fronts
+            .filter(|&(id, _)| !is_spared(id))
+            .min_by_key(|(_, (entry, _))| ranking.compute_rank(entry))
+            .map(|(id, _)| id)
+    }
+
     fn create_ranking(&self) -> Ranking<'_> {
         let max_protected_age =
             self.protection.compute_max_age(self.clock, |divisor| self.resident_bytes / divisor);

@@ -161,38 +161,6 @@ impl DiskState {
         }
     }
 
-    /// Returns what [`Self::offer`] would say about a moved block that is new, apart from its age. It is also
-    /// [`Offer::OverBudget`] while `max_queued_bytes` of such blocks wait for the drive.
-    pub fn predict_move(
-        &mut self,
-        namespace: &Namespace,
-        placement: Placement,
-        limits: TenantLimits,
-        max_queued_bytes: u64,
-        now: Timestamp,
-    ) -> Offer {
-        let record_bytes = compute_record_bytes(namespace.block_bytes) as u64;
-        self.admission.budget.advance(now);
-        match self.select_drive(placement, record_bytes) {
-            Err(refusal) => refusal,
-            _ if !self.is_writable => Offer::Unavailable,
-            // Moves go from the most recent block to the oldest, so one must not displace another for the quota.
-            _ if limits.quota_bytes.is_some_and(|quota_bytes| {
-                self.index.get_usage(&namespace.tenant).record_bytes + record_bytes > quota_bytes
-            }) =>
-            {
-                Offer::OverTenantLimit
-            }
-            Ok(index)
-                if u64::from(self.drives[index].write_queue.length) * record_bytes > max_queued_bytes
-                    || !self.admission.has_move_budget(record_bytes) =>
-            {
-                Offer::OverBudget
-            }
-            Ok(_) => Offer::Queued,
-        }
-    }
-
     /// Whether [`Self::poll_write`] may have something to do.
     pub fn has_write_work(&self, drive_index: usize) -> bool {
         let drive = &self.drives[drive_index];
@@ -290,6 +258,16 @@ impl DiskState {
         let max_other_bytes = limits.quota_bytes.unwrap_or(u64::MAX).checked_sub(record_bytes);
         let max_other_bytes =
             max_other_bytes.filter(|_| !limits.is_expired(info.age_origin)).ok_or(Offer::OverTenantLimit)?;
+        // The quota would remove the oldest block first, so each of its uses would write it again.
+        let tenant = &name.namespace.tenant;
+        if self.index.get_usage(tenant).record_bytes > max_other_bytes
+            && self
+                .index
+                .find_oldest_of_tenant(tenant)
+                .is_some_and(|slot| info.age_origin < self.index.get(slot).info.age_origin)
+        {
+            return Err(Offer::OverTenantLimit);
+        }
         let drive_index = self.select_drive(info.placement, record_bytes)?;
         let queue_limit = self.config.count_max_entries().div_ceil(QUEUE_SHARE_DIVISOR * self.drives.len());
         if !self.is_writable || self.drives[drive_index].write_queue.length as usize >= queue_limit {
@@ -313,7 +291,7 @@ impl DiskState {
 
     /// Selects a healthy drive in proportion to its size. The blocks of one run share a drive, so a lost drive
     /// breaks few prefixes.
-    fn select_drive(&self, placement: Placement, record_bytes: u64) -> Result<usize, Offer> {
+    pub(super) fn select_drive(&self, placement: Placement, record_bytes: u64) -> Result<usize, Offer> {
         let mut fitting = self
             .drives
             .iter()

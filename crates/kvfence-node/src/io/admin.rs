@@ -12,7 +12,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use kvfence_core::credential::Claims;
-use kvfence_core::ring::MemberState;
+
 use kvfence_membership::NodeHooks;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -73,7 +73,7 @@ fn create_response(node: &Node, method: &Method, path: &str) -> Response<String>
             (StatusCode::SERVICE_UNAVAILABLE, "the node has no lease")
         }
         "/readyz" if node.is_draining() => (StatusCode::SERVICE_UNAVAILABLE, "the node drains"),
-        "/readyz" if node.state().get_move_progress().member_state != Some(MemberState::Active) => (
+        "/readyz" if !node.is_filled() => (
             StatusCode::SERVICE_UNAVAILABLE,
             "the node waits for connections to and from other members, and for its blocks",
         ),

@@ -13,6 +13,7 @@ use kvfence_core::time::Timestamp;
 use kvfence_membership::{Membership, NodeHooks};
 use kvfence_net::ServerSecurity;
 use kvfence_net::clock::read_clock;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::io::watchdog::Watchdog;
@@ -32,6 +33,8 @@ pub(crate) struct Node {
     registration_changed: Notify,
     /// Set at the start of the drain.
     is_stopping: AtomicBool,
+    /// The last epoch to which all members have handed over the blocks in their memory.
+    filled_epoch: Mutex<Option<Epoch>>,
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
 }
@@ -52,6 +55,7 @@ impl Node {
             security: watch::Sender::new(security),
             registration_changed: Notify::new(),
             is_stopping: AtomicBool::new(false),
+            filled_epoch: Mutex::default(),
             membership: OnceLock::new(),
         })
     }
@@ -114,6 +118,20 @@ impl Node {
 
     pub(crate) fn is_draining(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_memory_handover(&self, epoch: Epoch) {
+        *self.filled_epoch.lock() = Some(epoch);
+    }
+
+    /// Whether the node is active, or lacks only blocks from other members' drives.
+    pub(crate) fn is_filled(&self) -> bool {
+        match self.state.get_move_progress().member_state {
+            Some(MemberState::Transit) => {
+                self.state.get_store().is_some_and(|store| Some(store.epoch()) == *self.filled_epoch.lock())
+            }
+            state => state == Some(MemberState::Active),
+        }
     }
 
     /// Returns once the node has a lease and takes blocks.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::io::wake_signal::WakeSignal;
 use anyhow::{Context, bail};
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_core::ring::MemberState;
+use kvfence_core::ring::{MemberState, Ring};
 use kvfence_core::time::Timestamp;
 use kvfence_membership::Membership;
 use kvfence_net::clock::read_clock;
@@ -43,6 +43,39 @@ pub(crate) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = 
             _ = timeout(POLL_INTERVAL, signal.wait_for_wake()).await;
         }
     })
+}
+
+/// Tells a joining node with a disk when it has the members' blocks in memory. Those on their drives can keep it in
+/// `Transit` for an hour, which must not hold up a rollout.
+pub(crate) async fn watch_memory_handover(node: &Node, membership: &Membership) -> Infallible {
+    loop {
+        sleep(STATUS_TIMEOUT).await;
+        let (state, ring) = (node.state(), node.state().get_ring());
+        let Some(store) = state.get_store().filter(|_| state.store_context().disk().is_some()) else {
+            continue;
+        };
+        let is_joining = ring
+            .members
+            .iter()
+            .any(|member| member.epoch == store.epoch() && member.state == MemberState::Transit);
+        if is_joining && !node.is_filled() && is_memory_handed_over(&ring, membership).await {
+            node.record_memory_handover(store.epoch());
+        }
+    }
+}
+
+async fn is_memory_handed_over(ring: &Ring, membership: &Membership) -> bool {
+    for member in &ring.members {
+        let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, fetch_status(membership, &member.address)).await else {
+            return false;
+        };
+        if status.epoch != Some(member.epoch.to_string())
+            || status.moves.memory_handed_over_revision < ring.version.member_revision
+        {
+            return false;
+        }
+    }
+    true
 }
 
 /// Hands over all blocks, and returns when it should leave.

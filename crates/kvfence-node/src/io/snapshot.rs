@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::membership::Phase;
-use kvfence_core::ring::MemberState;
+
 use kvfence_disk::state::{DiskState, DriveHealth};
 use kvfence_net::clock::read_clock;
 
@@ -146,8 +146,11 @@ fn collect_moves(node: &Node) -> MoveStatus {
     let (progress, counters) = (node.state().get_move_progress(), node.state().move_counters());
     MoveStatus {
         is_draining: node.is_draining(),
-        is_filling: !node.is_draining()
-            && progress.member_state.is_some_and(|state| state != MemberState::Active),
+        is_filling: !node.is_draining() && progress.member_state.is_some() && !node.is_filled(),
+        memory_handed_over_revision: node
+            .state()
+            .get_handover()
+            .map_or(0, |handover| handover.get_memory_handed_over_revision()),
         outgoing_count: progress.outgoing_count,
         incoming_count: progress.incoming_count,
         delivered_count: counters.delivered_blocks.get(),

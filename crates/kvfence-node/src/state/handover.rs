@@ -36,7 +36,7 @@ pub use sender::DISK_HANDOVER_TIMEOUT;
 use sender::{MAX_ENTRIES_PER_LOCK, Sender};
 use timers::TimerTable;
 
-use crate::state::store::BlockStore;
+use crate::state::store::{BlockStore, RingView};
 
 /// The longest time between two calls of [`Handover::poll`].
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -153,8 +153,17 @@ impl Handover {
     /// Returns the highest member revision under which each copy and each open reservation is on a target, or has a
     /// receipt from one. It is 0 before the first.
     pub fn get_handed_over_revision(&self) -> u64 {
+        self.compute_revision(Sender::get_completed_view)
+    }
+
+    /// Like [`Self::get_handed_over_revision`], without the copies that are only on a drive.
+    pub fn get_memory_handed_over_revision(&self) -> u64 {
+        self.compute_revision(Sender::get_memory_completed_view)
+    }
+
+    fn compute_revision(&self, get_completed_view: fn(&Sender) -> &RingView) -> u64 {
         let (state, view) = (self.state.lock(), self.store.get_ring_view());
-        let completed = state.sender.get_completed_view();
+        let completed = get_completed_view(&state.sender);
         match completed.own_index() {
             None => 0,
             Some(_) if completed.targets_version() == view.targets_version() => view.member_revision(),
@@ -216,6 +225,10 @@ impl Handover {
 
     fn handle_offer(&self, sender: Epoch, block_count: u64) {
         self.state.lock().receiver.handle_offer(sender, block_count);
+    }
+
+    fn handle_commit(&self, sender: Epoch) {
+        self.state.lock().receiver.handle_commit(sender);
     }
 
     /// See [`Receiver::handle_damage`].

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use kvfence_client::Ring;
-use kvfence_node::status::{Counters, NodeStatus, PrefixStatus};
+use kvfence_node::status::{Counters, DiskStatus, NodeStatus, PrefixStatus};
 
 use crate::snapshot::{MemberSnapshot, format_summary, list_warnings};
 
@@ -22,6 +22,8 @@ pub struct Rates {
     pub evictions: f64,
     pub sent_bytes: f64,
     pub received_bytes: f64,
+    pub disk_read_bytes: f64,
+    pub disk_written_bytes: f64,
 }
 
 impl Rates {
@@ -35,6 +37,10 @@ impl Rates {
         let compute_rate = |get_count: fn(&Counters) -> u64| {
             get_count(&new.counters).saturating_sub(get_count(&old.counters)) as f64 / seconds
         };
+        let compute_disk_rate = |get_count: fn(&DiskStatus) -> u64| {
+            let [old, new] = [old, new].map(|status| status.disk.as_ref().map_or(0, get_count));
+            new.saturating_sub(old) as f64 / seconds
+        };
         Some(Self {
             reads: compute_rate(|counters| counters.get_hits),
             refused_reads: compute_rate(|counters| counters.refused_gets),
@@ -43,6 +49,8 @@ impl Rates {
             evictions: compute_rate(|counters| counters.capacity_evictions + counters.quota_evictions),
             sent_bytes: compute_rate(|counters| counters.sent_bytes),
             received_bytes: compute_rate(|counters| counters.received_bytes),
+            disk_read_bytes: compute_disk_rate(|disk| disk.read_bytes),
+            disk_written_bytes: compute_disk_rate(|disk| disk.written_bytes + disk.copied_bytes),
         })
     }
 
@@ -55,6 +63,8 @@ impl Rates {
             evictions: self.evictions + other.evictions,
             sent_bytes: self.sent_bytes + other.sent_bytes,
             received_bytes: self.received_bytes + other.received_bytes,
+            disk_read_bytes: self.disk_read_bytes + other.disk_read_bytes,
+            disk_written_bytes: self.disk_written_bytes + other.disk_written_bytes,
         }
     }
 }

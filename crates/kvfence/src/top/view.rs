@@ -26,6 +26,9 @@ const VALUE_COLUMNS: [(&str, u16); 12] = [
     ("CONNS", 6),
     ("MOVES", 11),
 ];
+/// These follow `MEMORY` if a node has a disk.
+const DISK_COLUMNS: [(&str, u16); 3] = [("DISK", 6), ("D-READ/s", 9), ("D-WRITE/s", 9)];
+const DISK_COLUMN_INDEX: usize = 5;
 const PAGE_ROW_COUNT: u16 = 20;
 
 #[derive(Default)]
@@ -84,8 +87,10 @@ impl View {
             measure_column("NODE", |row| escape_control_characters(&row.snapshot.member.name).len());
         let state_width = measure_column("unreachable", |row| row.snapshot.get_state().len());
         let epoch_width = measure_column("EPOCH", |row| row.snapshot.format_short_epoch().len());
+        let has_disk = rows.iter().any(|row| row.snapshot.format_disk().is_some());
+        let columns = merge_columns(VALUE_COLUMNS, DISK_COLUMNS, has_disk);
         let all_widths =
-            [name_width, state_width, epoch_width].into_iter().chain(VALUE_COLUMNS.map(|column| column.1));
+            [name_width, state_width, epoch_width].into_iter().chain(columns.iter().map(|column| column.1));
         // A narrow terminal omits the last columns instead of cutting digits.
         let mut used_width = 0;
         let widths = all_widths.take_while(|width| {
@@ -94,9 +99,9 @@ impl View {
         });
         let header = create_row(
             ["NODE", "STATE", "EPOCH"].map(str::to_owned),
-            VALUE_COLUMNS.map(|column| column.0.into()),
+            columns.iter().map(|column| column.0.into()).collect(),
         );
-        let table = Table::new(rows.into_iter().map(create_node_row), widths)
+        let table = Table::new(rows.into_iter().map(|row| create_node_row(row, has_disk)), widths)
             .header(header.bold())
             .row_highlight_style(Style::new().reversed());
         frame.render_stateful_widget(table, area, &mut self.table_state);
@@ -140,7 +145,17 @@ fn format_bytes(byte_count: f64) -> String {
     ByteSize(byte_count as u64).display().si().to_string()
 }
 
-fn create_node_row(row: &NodeRow) -> Row<'static> {
+fn merge_columns<T>(
+    values: [T; VALUE_COLUMNS.len()],
+    disk_values: [T; DISK_COLUMNS.len()],
+    has_disk: bool,
+) -> Vec<T> {
+    let mut values = Vec::from(values);
+    values.splice(DISK_COLUMN_INDEX..DISK_COLUMN_INDEX, disk_values.into_iter().filter(|_| has_disk));
+    values
+}
+
+fn create_node_row(row: &NodeRow, has_disk: bool) -> Row<'static> {
     let NodeRow { snapshot, rates } = row;
     let format_rate = |format: fn(Rates) -> String| rates.map_or_else(|| "-".into(), format);
     let [backlog, link, memory, blocks, connections] = match &snapshot.status {
@@ -167,23 +182,37 @@ fn create_node_row(row: &NodeRow) -> Row<'static> {
         connections,
         snapshot.format_moves(),
     ];
+    let disk_values = match snapshot.format_disk() {
+        Some([_, used, _]) => [
+            used,
+            format_rate(|rates| format_bytes(rates.disk_read_bytes)),
+            format_rate(|rates| format_bytes(rates.disk_written_bytes)),
+        ],
+        None => ["-"; 3].map(str::to_owned),
+    };
     let state = snapshot.get_state();
     let labels =
         [escape_control_characters(&snapshot.member.name), state.into(), snapshot.format_short_epoch()];
-    create_row(labels, values).fg(match state {
+    create_row(labels, merge_columns(values, disk_values, has_disk)).fg(match state {
         "serving" => Color::Reset,
         "joining" | "draining" | "leaving" => Color::Yellow,
         _ => Color::Red,
     })
 }
 
-fn create_row(labels: [String; 3], values: [String; VALUE_COLUMNS.len()]) -> Row<'static> {
-    Row::new(labels.map(Line::from).into_iter().chain(values.map(|value| Line::from(value).right_aligned())))
+fn create_row(labels: [String; 3], values: Vec<String>) -> Row<'static> {
+    Row::new(
+        labels
+            .map(Line::from)
+            .into_iter()
+            .chain(values.into_iter().map(|value| Line::from(value).right_aligned())),
+    )
 }
 
 #[cfg(test)]
 mod tests {
     use kvfence_client::Ring;
+    use kvfence_node::status::{DiskStatus, DriveStatus};
     use ratatui::Terminal;
     use ratatui::backend::TestBackend;
 
@@ -215,6 +244,24 @@ mod tests {
     fn restoring_the_blocks_that_a_lookup_found_does_not_raise_the_hit_rate() {
         let screen = render_screen(&mut View::default(), 120, 24);
         assert!(screen.contains("Prefix hit rate 10.0%") && screen.contains("acme/v1 10.0%"), "{screen}");
+    }
+
+    #[test]
+    fn disk_columns_and_unhealthy_drives_appear_only_with_a_disk() {
+        assert!(!render_screen(&mut View::default(), 160, 24).contains("DISK"));
+        let mut model = Model::default();
+        for (uptime, read_bytes) in [(1.0, 0), (3.0, 14_000_000)] {
+            let mut snapshot = create_snapshot("a", 1, uptime, 0);
+            let drives = vec![DriveStatus { health: "stalled".into(), is_healthy: false }];
+            let disk =
+                DiskStatus { capacity_bytes: 8, used_bytes: 2, read_bytes, drives, ..DiskStatus::default() };
+            snapshot.status.iter_mut().for_each(|status| status.disk = Some(disk.clone()));
+            model.apply_snapshots(&Ring::default(), vec![snapshot]);
+        }
+        let mut terminal = Terminal::new(TestBackend::new(120, 24)).unwrap();
+        terminal.draw(|frame| View::default().render_model(frame, &model)).unwrap();
+        let screen = terminal.backend().to_string();
+        assert!(screen.contains("25.0%    7.0 MB") && screen.contains("drive 0 (stalled)"), "{screen}");
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use kvfence_client::{Client, ClientConfig, Identity, KeyChain, Reason};
-use kvfence_local::{ClusterConfig, LocalCluster};
+use kvfence_local::{ClusterConfig, LocalCluster, fetch_page};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -154,6 +154,42 @@ fn drain_moves_the_blocks_on_disk() {
     node.process.request_termination().unwrap();
     wait_until("the node has exited", || node.process.get_exit_status().unwrap().is_some());
     assert_eq!([fixture.count_hits("acme"), fixture.count_hits("other")], [BLOCK_COUNT; 2]);
+}
+
+#[test]
+fn joiners_are_ready_while_their_write_limit_holds_up_the_blocks_on_disk() {
+    let mut fixture = Fixture::start(1, "");
+    fixture.store_chains("acme", 0..3 * CHAIN_COUNT);
+    // Each is the target of about 48 MiB, and may write 30 MB of moved blocks at once.
+    let mut specs = Vec::from_iter((1..3).map(|index| fixture.cluster.create_node_spec(index).unwrap()));
+    for spec in &mut specs {
+        spec.arguments.extend(["--disk-write-limit=100kB/s", "--weight=10000"].map(String::from));
+    }
+    fixture.cluster.add_nodes(specs).unwrap();
+    for node in &fixture.cluster.nodes[1..] {
+        wait_until("a joiner is ready", || fetch_page(&node.admin_address, "/readyz").is_ok());
+    }
+    let members = fetch_members(&fixture.cluster.get_seeds());
+    assert!(members.iter().any(|member| member["member_state"] == "transit"), "{members:?}");
+    assert_eq!(fixture.count_hits("acme"), BLOCK_COUNT);
+}
+
+#[test]
+fn up_gives_each_node_a_file_that_status_and_the_metrics_show() {
+    let directory = create_directory();
+    let flags = format!("--disk {}/new:64MiB --disk-write-limit 5MB/s", directory.path().display());
+    let (_process, cluster) =
+        spawn_server(create_command(&format!("up --nodes 2 --memory 16MiB --base-port 0 --json {flags}")));
+    assert!(directory.path().join("new/cache-1.disk").is_file());
+    let address = cluster["nodes"][0]["admin_address"].as_str().unwrap();
+    let metrics = fetch_page(address, "/metrics").unwrap();
+    for line in
+        ["kvfence_disk_write_limit_bytes_per_second 5000000", "kvfence_disk_drive_healthy{drive=\"0\"} 1"]
+    {
+        assert!(metrics.contains(line), "{metrics}");
+    }
+    let table = expect_success(&mut create_command(&format!("status --seeds {}", get_seeds(&cluster)[0])));
+    assert!(table.contains("DISK") && table.contains("63.0 MiB"), "{table}");
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> Result<bool>
 pub struct TestbedConfig {
     pub node_count: usize,
     pub memory_bytes: u64,
+    /// The size of each node's disk file, if it has one.
+    pub disk_bytes: Option<u64>,
     pub member_timeout: Duration,
     pub uses_etcd: bool,
     /// With TLS the proxies record moves, but no commits.
@@ -57,6 +59,7 @@ impl Default for TestbedConfig {
         Self {
             node_count: 4,
             memory_bytes: 32 << 20,
+            disk_bytes: None,
             member_timeout: Duration::from_secs(6),
             uses_etcd: false,
             uses_tls: false,
@@ -79,6 +82,8 @@ pub struct Links {
 pub struct Testbed {
     pub config: TestbedConfig,
     pub cluster: LocalCluster,
+    /// Has the nodes' disk files, which are deleted with it.
+    pub disk_directory: Option<tempfile::TempDir>,
     pub etcd: Option<EtcdCluster>,
     pub links: Vec<Links>,
     pub observer: Observer,
@@ -100,11 +105,16 @@ impl Testbed {
         let secret_file = directory.join("secret");
         fs::write(&secret_file, secret)?;
         let etcd = config.uses_etcd.then(|| EtcdCluster::start(EtcdConfig::default())).transpose()?;
+        let disk_directory = config.disk_bytes.map(|_| tempfile::tempdir_in(directory)).transpose()?;
         let mut cluster_config = ClusterConfig {
             threads_per_node: Some(2),
             membership_url: etcd.as_ref().map(EtcdCluster::get_membership_url),
             secret_file: Some(secret_file.clone()),
             node_arguments: config.node_arguments.clone(),
+            disk: disk_directory
+                .as_ref()
+                .zip(config.disk_bytes)
+                .map(|(directory, bytes)| (directory.path().into(), bytes)),
             log_directory: Some(directory.to_owned()),
             log_filter: "info".to_owned(),
             ..ClusterConfig::new(find_kvfence_executable()?, 0, config.memory_bytes)
@@ -122,6 +132,7 @@ impl Testbed {
         }
         let mut testbed = Self {
             cluster: LocalCluster::start(cluster_config)?,
+            disk_directory,
             etcd,
             links: Vec::new(),
             observer: Observer::new(client_config.to_security(), history.clone()),

@@ -128,6 +128,7 @@ impl Fetch {
                 Some(Err(NotReserved::LimitReached(_))) => {
                     self.has_open_put |= handover.handle_limit_refusal(tenant, now)
                 }
+                Some(Err(NotReserved::InProgress)) if block.is_on_disk && batch.is_some() => break,
                 Some(Err(NotReserved::InProgress)) => self.has_open_put = true,
                 Some(Ok(_)) => handover.handle_reservation(tenant),
                 _ => {}
@@ -279,6 +280,9 @@ impl Fetch {
         // The checksum is the writer's, and is bound to the key that this node reserved.
         let outcome = reservation.commit(commit.checksum, now);
         handover.counters.received_blocks.inc_by((outcome == CommitOutcome::Committed).into());
+        if outcome == CommitOutcome::Committed {
+            handover.handle_commit(self.sender);
+        }
         if outcome == CommitOutcome::Refused(Refusal::ChecksumMismatch)
             && handover.handle_damage(self.sender, commit.id)
         {

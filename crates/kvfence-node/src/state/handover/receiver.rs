@@ -132,6 +132,13 @@ impl Receiver {
         }
     }
 
+    /// Records that a block of `sender` has arrived, so that a pull which is then postponed resumes soon.
+    pub(super) fn handle_commit(&mut self, sender: Epoch) {
+        if let Some(index) = self.find_index(sender) {
+            self.sources[index].backoff_exponent = 0;
+        }
+    }
+
     /// Returns whether to read the commit again. A second failure suggests damage in the memory of `sender`.
     pub(super) fn handle_damage(&mut self, sender: Epoch, commit_id: CommitId) -> bool {
         self.find_index(sender).is_some_and(|index| self.sources[index].damaged_commits.insert(commit_id))

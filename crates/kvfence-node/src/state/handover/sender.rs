@@ -79,6 +79,8 @@ pub(super) struct Sender {
     depends_on_members: bool,
     /// The last router under which the handover has completed.
     completed_router: Arc<Router>,
+    /// Like `completed_router`, for the copies in memory alone.
+    memory_completed_router: Arc<Router>,
     last_offer_id: u64,
     running_announcement_count: usize,
 }
@@ -190,14 +192,22 @@ impl Sender {
         self.disk_deadline =
             (self.required.on_disk > 0).then(|| self.disk_deadline.unwrap_or(now + DISK_HANDOVER_TIMEOUT));
         let is_disk_done = self.disk_deadline.is_none_or(|deadline| now >= deadline && !is_draining);
-        if self.required.in_memory == 0 && is_disk_done && self.router.view().own_index().is_some() {
-            self.completed_router = self.router.clone();
+        if self.required.in_memory == 0 && self.router.view().own_index().is_some() {
+            self.memory_completed_router = self.router.clone();
+            if is_disk_done {
+                self.completed_router = self.router.clone();
+            }
         }
     }
 
     /// The ring of the last complete handover.
     pub(super) fn get_completed_view(&self) -> &RingView {
         self.completed_router.view()
+    }
+
+    /// Like [`Self::get_completed_view`], for the copies in memory alone.
+    pub(super) fn get_memory_completed_view(&self) -> &RingView {
+        self.memory_completed_router.view()
     }
 
     /// Returns the members to announce to, each with its block count. [`Self::handle_announcement_end`] must follow.

@@ -1,5 +1,7 @@
 //! Drives a session on a virtual clock, as a thread with a fixed CPU time for each request.
 
+mod disk;
+
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::{PurgeHistory, PurgePosition};
@@ -51,7 +53,10 @@ impl VirtualThread {
     }
 
     fn with_link_rate(bytes_per_second: Option<f64>) -> Self {
-        let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, bytes_per_second);
+        Self::with_node(NodeState::new(create_context(2 * MIB, Policies::default()), 1, bytes_per_second))
+    }
+
+    fn with_node(node: Arc<NodeState>) -> Self {
         node.begin_epoch(EPOCH, Arc::default());
         node.set_ring(create_ring(EPOCH));
         node.set_lease(Some(Lease { epoch: EPOCH, expires_at: Timestamp::ZERO + Duration::from_secs(3600) }));

@@ -14,6 +14,10 @@ use kvfence_disk::state::{DiskState, Probe, WriteCause};
 use super::block::{BlockName, CommittedBlock};
 use super::context::StoreContext;
 
+/// A block that leaves memory before its write is lost. So eviction spares unwritten blocks while they fill at most this
+/// fraction of the memory, and moves wait to stay below it. A drive that falls further behind displaces no other block.
+pub(super) const UNWRITTEN_SHARE_DIVISOR: usize = 4;
+
 /// The tier, for the one store that may use it.
 pub(super) struct DiskLink {
     state: Arc<SharedState>,

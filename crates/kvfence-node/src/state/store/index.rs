@@ -14,7 +14,7 @@ use serde::Serialize;
 use super::age::AgeOrigin;
 use super::block::{BlockHandle, CommittedBlock};
 use super::context::StoreContext;
-use super::disk_link::DiskLink;
+use super::disk_link::{DiskLink, UNWRITTEN_SHARE_DIVISOR};
 use super::partition::{Partition, PartitionBlocks, PartitionId};
 use super::receipts::{CopyReceipt, ReceiptTable};
 use crate::arena::{Arena, Evacuation, SharedPage};
@@ -347,7 +347,9 @@ impl Index {
     /// unless `limit` excludes that.
     pub(super) fn evict(&mut self, limit: Option<EvictionLimit>) -> Option<Arc<CommittedBlock>> {
         self.remove_purged().or_else(|| {
-            self.remove(self.receipts.find_redundant_copy(None).or_else(|| self.blocks.select_victim(limit))?)
+            let select_victim =
+                || Some(self.spare_unwritten_block(self.blocks.select_victim(limit)?, None, self.total));
+            self.remove(self.receipts.find_redundant_copy(None).or_else(select_victim)?)
         })
     }
 
@@ -360,12 +362,28 @@ impl Index {
         let tenant = partition.version.tenant;
         let id = match self.tenants.get(&partition.namespace.tenant)?.purged_partitions.first() {
             Some(&purged_id) => self.find_oldest(purged_id),
-            None => self
-                .receipts
-                .find_redundant_copy(Some(tenant))
-                .or_else(|| self.blocks.select_tenant_victim(tenant, limit)),
+            None => self.receipts.find_redundant_copy(Some(tenant)).or_else(|| {
+                let victim = self.blocks.select_tenant_victim(tenant, limit)?;
+                Some(self.spare_unwritten_block(
+                    victim,
+                    Some(tenant),
+                    self.get_tenant_usage(&partition.namespace.tenant),
+                ))
+            }),
         };
         self.remove(id?)
+    }
+
+    /// Returns `victim`, or another block of `tenant` if its write is imminent. `usage` is that of the blocks that compete.
+    fn spare_unwritten_block(&self, victim: BlockId, tenant: Option<u64>, usage: Usage) -> BlockId {
+        let Some(disk) = self.disk().map(DiskLink::lock) else { return victim };
+        let footprint = self.get(victim).expect("a victim is in memory").partition.footprint;
+        let max_queue_length = usage.count_held_bytes().div_ceil(footprint * UNWRITTEN_SHARE_DIVISOR) as u64;
+        let is_spared = |id| disk.is_write_imminent(id, max_queue_length);
+        is_spared(victim)
+            .then(|| self.blocks.select_other_victim(tenant, is_spared))
+            .flatten()
+            .unwrap_or(victim)
     }
 
     /// Returns the oldest block of a partition.

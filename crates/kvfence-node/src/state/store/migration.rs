@@ -13,13 +13,13 @@ use kvfence_core::message::Refusal;
 use kvfence_core::message::moves::OfferedBlock;
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
-use kvfence_disk::state::{ListedBlock, Offer};
+use kvfence_disk::state::{ListedBlock, MoveForecast};
 use parking_lot::MutexGuard;
 
 use super::age::AgeOrigin;
-use super::block::{BlockHandle, CommittedBlock};
+use super::block::{BlockHandle, BlockName, CommittedBlock};
 use super::block_store::{BlockStore, State};
-use super::disk_link::DiskLink;
+use super::disk_link::{DiskLink, UNWRITTEN_SHARE_DIVISOR};
 use super::put::NotReserved;
 use super::receipts::CopyReceipt;
 use super::reservation::{BlockSource, Reservation};
@@ -28,9 +28,6 @@ use crate::arena::compute_footprint;
 
 /// The most blocks listed in one hold of the lock.
 pub(super) const MAX_LISTED_PER_LOCK: usize = 512;
-
-/// Moves to the disk wait while this fraction of the arena is unwritten, because an evicted block is not written.
-const MOVE_QUEUE_DIVISOR: usize = 8;
 
 /// What a scan under one [`RingView::targets_version`] may have missed, at one instant.
 pub(crate) struct Unscanned {
@@ -245,7 +242,7 @@ impl BlockStore {
     /// has expired. A copy that is present takes the placement of `metadata`, and the higher age of the two.
     ///
     /// A block that this node's disk will take may evict any other. One from the sender's disk is `InProgress` until the
-    /// write budget has room for it. Without a usable disk, such a block gets only free memory.
+    /// write budget and the write queue have room for it. Without a usable disk, such a block gets only free memory.
     pub(crate) fn reserve_moved(
         self: &Arc<Self>,
         (namespace, key): (&Namespace, &BlockKey),
@@ -266,26 +263,39 @@ impl BlockStore {
             history: create_new_history(metadata.history.position),
             ..metadata
         });
-        let (arena, disk_offer) =
-            (&self.context.arena, self.predict_move(namespace, metadata.placement, now));
-        match disk_offer {
-            Offer::Queued if is_on_disk => reserve(for_disk),
-            Offer::Queued => match reserve(for_memory) {
-                Err(NotReserved::Refused(_)) => reserve(for_disk),
-                result => result,
-            },
-            _ if !is_on_disk || self.state.lock().has_copy(&name, now) => reserve(for_memory),
-            Offer::OverBudget => Err(NotReserved::InProgress),
-            _ if arena.free_bytes() >= compute_footprint(namespace.block_bytes) => reserve(for_memory),
+        let footprint = compute_footprint(namespace.block_bytes);
+        let (is_present, forecast) = self.predict_move(&name, metadata.placement, now);
+        match forecast {
+            _ if is_present => reserve(for_memory),
+            MoveForecast::Queued(queue_length) if self.has_room_for_unwritten(namespace, queue_length) => {
+                reserve(for_disk)
+            }
+            MoveForecast::Queued(_) | MoveForecast::OverBudget if is_on_disk => Err(NotReserved::InProgress),
+            MoveForecast::Queued(_) => Err(NotReserved::LimitReached(Refusal::OutOfMemory)),
+            _ if !is_on_disk || self.context.arena.free_bytes() >= footprint => reserve(for_memory),
             _ => Err(NotReserved::Refused(Refusal::OutOfMemory)),
         }
     }
 
-    fn predict_move(&self, namespace: &Namespace, placement: Placement, now: Timestamp) -> Offer {
-        let Some(disk) = self.context.disk() else { return Offer::Unavailable };
-        let limits = self.context.get_disk_limits(&namespace.tenant, now);
-        let max_queued_bytes = (self.context.arena.capacity_bytes() / MOVE_QUEUE_DIVISOR) as u64;
-        disk.lock().predict_move(namespace, placement, limits, max_queued_bytes, now)
+    /// Returns whether the node has the block, and what its disk would do with it otherwise.
+    fn predict_move(&self, name: &BlockName, placement: Placement, now: Timestamp) -> (bool, MoveForecast) {
+        let (limits, state) = (self.context.get_disk_limits(&name.namespace.tenant, now), self.state.lock());
+        let pending_bytes = state.index.get_tenant_usage(&name.namespace.tenant).reserved_bytes as u64;
+        let forecast = state
+            .index
+            .disk()
+            .map(|disk| disk.lock().predict_move(name.namespace, placement, limits, pending_bytes, now));
+        (state.has_copy(name, now), forecast.unwrap_or(MoveForecast::Refused))
+    }
+
+    /// Whether eviction would spare a further block behind `queue_length` others and the tenant's reservations.
+    fn has_room_for_unwritten(&self, namespace: &Namespace, queue_length: u64) -> bool {
+        let quota = self.context.get_quota(&namespace.tenant).unwrap_or(u64::MAX);
+        let memory_bytes = quota.min(self.context.arena.capacity_bytes() as u64);
+        let reserved_bytes =
+            self.state.lock().index.get_tenant_usage(&namespace.tenant).reserved_bytes as u64;
+        reserved_bytes + queue_length * (compute_footprint(namespace.block_bytes) as u64)
+            < memory_bytes / UNWRITTEN_SHARE_DIVISOR as u64
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod clients;
 mod copies;
+mod disk;
 mod host_cache;
 mod moves;
 mod network;
@@ -144,6 +145,12 @@ pub const SCENARIOS: &[Scenario] = &[
         "Damaged cache files, and killed and paused processes that share them",
     )
     .configure_with(enlarge_host_cache),
+    Scenario::new(
+        "disk",
+        disk::damage_disks,
+        "Hits from disk with a purge, a maximum age, moves, a crash and damaged files",
+    )
+    .configure_with(disk::add_disks),
     Scenario::new("quota", tenants::exceed_quota, "A tenant that writes far more than its quota")
         .configure_with(|config| config.node_arguments.push(tenants::format_quota_flag())),
     Scenario::new("tls", soak::inject_each_fault, "One fault of each kind over TLS")
