@@ -1,7 +1,7 @@
 """The rules by which an adapter accepts an engine, a model and settings, and refuses all others."""
 
 import importlib.metadata
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 from kvfence.adapters.common import get_flag
@@ -18,6 +18,13 @@ MODEL_TYPES = frozenset(
         *("qwen3_next", "seed_oss", "smollm3", "stablelm", "starcoder2"),
     }
 )
+# These have caches that only vLLM's connectors have been tested with, by test_vllm_family_*.py.
+VLLM_MODEL_TYPES = MODEL_TYPES | {
+    *("deepseek_v32", "deepseek_v4", "gemma4_text", "glm5_next_text", "glm_moe_dsa", "kimi_linear"),
+    *("minimax_m3_vl_text", "ministral3", "mistral4", "qwen3_vl_moe_text", "qwen3_vl_text"),
+    # vLLM loads a `qwen4_moe` checkpoint as `qwen4_exp`.
+    *("qwen4_exp_text", "qwen4_moe_text"),
+}
 # With these, the rotation of a key depends only on its position. `dynamic` and `longrope` depend on the
 # length of the prompt or of the longest prompt in the batch.
 ROPE_TYPES = frozenset({"default", "linear", "llama3", "proportional", "yarn", "deepseek_yarn"})
@@ -26,7 +33,8 @@ _ACCEPTED_FIELD_VALUES: Mapping[str, Collection[object]] = {
     "is_encoder_decoder": (None, False),
     "add_cross_attention": (None, False),
     "is_causal": (None, True),
-    "use_bidirectional_attention": (None, False),
+    # With "vision", only the tokens of one image attend to each other. Such a request bypasses the cache.
+    "use_bidirectional_attention": (None, False, "vision"),
     "dual_chunk_attention_config": (None,),
 }
 
@@ -36,6 +44,8 @@ SERVE_SETTING = "serve_if_refused"
 
 class RefusalError(ValueError):
     """A configuration that is not known to be safe. The message has each cause and its remedy."""
+
+    reasons: Sequence[str] = ()
 
 
 def handle_refusal(error: RefusalError, settings: Mapping[str, Any]) -> str:
@@ -79,8 +89,9 @@ class Refusals:
         `verified_model_type` is the setting by which an operator accepts one type outside `MODEL_TYPES`.
         """
         model_type = config.get("model_type")
+        model_types = VLLM_MODEL_TYPES if self._adapter_name == "vLLM" else MODEL_TYPES
         self.refuse_if(
-            not model_type or model_type not in {*MODEL_TYPES, verified_model_type},
+            not model_type or model_type not in {*model_types, verified_model_type},
             f"model_type is {model_type!r}, which has not been tested",
             "verify that the state of a prefix depends neither on later tokens nor on the prompt length, "
             f"then set verified_model_type to {model_type!r}",
@@ -107,10 +118,12 @@ class Refusals:
     def raise_if_any(self) -> None:
         """Raise `RefusalError` with all reasons, if there are any."""
         if self._reasons:
-            raise RefusalError(
+            error = RefusalError(
                 f"the kvfence {self._adapter_name} adapter refuses this configuration: "
                 + "; ".join(self._reasons)
             )
+            error.reasons = self._reasons
+            raise error
 
 
 def list_plugins(*groups: str) -> list[str]:

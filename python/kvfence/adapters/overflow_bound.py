@@ -2,7 +2,7 @@
 
 A normalization bounds the L2 norm of a layer's input, whatever the earlier layers have computed. Each later
 value of the layer is then at most a product of that bound and of the norms of a few matrices. The number of
-factors is a property of the types in `MODEL_TYPES`, which test_overflow_bound.py checks for each of them.
+factors is a property of the types in `BOUNDED_TYPES`, which test_overflow_bound.py checks for each of them.
 
 The bound fails closed: an unknown model type, activation, parameter or number format is not covered.
 See `kvfence.adapters.quantization` for why an overflow matters.
@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-from kvfence.adapters.allowlist import MODEL_TYPES
+from kvfence.adapters.allowlist import VLLM_MODEL_TYPES
 from kvfence.adapters.weight_norms import (
     MatrixNorms,
     UnboundedError,
@@ -27,6 +27,8 @@ from kvfence.adapters.weight_norms import (
     take_matrices,
 )
 
+# Gemma 4 multiplies the residual stream by a buffer in each layer.
+BOUNDED_TYPES = VLLM_MODEL_TYPES - {"gemma4_text"}
 _MAX_VALUE = 2.0**127
 # The longest sum over a request's tokens.
 _MAX_TOKEN_COUNT = 2.0**24
@@ -36,19 +38,36 @@ _QUANTIZER_GAIN = 2
 _MARGIN = 2.0**7
 # These normalize a block's output instead of its input, which is therefore the residual stream.
 _POST_NORM_TYPES = ("exaone4", "olmo2", "olmo3")
+# Their delta rule has gates of two projections, or its input comes from several residual streams.
+_GATED_DELTA_TYPES = ("glm5_next_text", "kimi_linear", "qwen4_exp_text", "qwen4_moe_text")
 _MAX_POST_NORM_INPUT = 2.0**24
 # None of these increases a magnitude.
-_ACTIVATIONS = (None, "silu", "swish", "relu", "gelu", "gelu_new", "gelu_fast", "gelu_pytorch_tanh")
+_ACTIVATIONS: tuple[str | None, ...] = (
+    None,
+    "silu",
+    "swish",
+    "relu",
+    "gelu",
+    "gelu_new",
+    "gelu_fast",
+    "gelu_pytorch_tanh",
+)
+# Up to `_MARGIN`, this one does not either.
+_ACTIVATIONS += ("swigluoai",)
 _ACTIVATION_FIELDS = ("hidden_act", "hidden_activation", "activation_function", "mamba_hidden_act")
 _MULTIPLIER_PATTERN = re.compile(
     r".*_multipliers?|routed_scaling_factor|num_experts_per_tok|att(n|ention)_factor|attn_scale|mscale.*"
+    r"|(llama_4_scaling_)?beta|hc_(mult|count)"
 )
-_EPSILON_PATTERN = re.compile(r".*norm_eps(ilon)?|query_pre_attn_scalar")
+_EPSILON_PATTERN = re.compile(r".*norm_eps(ilon)?|hc_eps|query_pre_attn_scalar")
 _MIN_EPSILON = 1e-12
 # These parameters select experts, describe a layout, are derived from others, or scale an activation on both
 # sides of its quantizer.
 _AUXILIARY_PATTERN = re.compile(
     r"e_score_correction_bias|expert_bias|sinks|([qkv]|prob)_scale|alpha|g[12]_(alphas(_up)?|scale_c)"
+    r"|attn_sink|tid2eid|_hash_indices_table"
+    # These enter a softmax or a sigmoid, whose result mixes residual streams or compresses tokens.
+    r"|(hc_(\w+_)?)?(base|scale)|(index_kpool_compress_)?ape|position_bias"
     r"|(gemm1|swiglu)_(alpha|beta|limit|clamp_limit)"
     r"|(w13_|w2_)?(input(_global)?_scale(_inv|_2|_quant)?|weight_(shape|zero_point)|qzeros"
     r"|(weight_)?g_idx(_sort_indices)?|(weight_scale(_inv)?|blockscale)_(interleaved|swizzled|shuffled))"
@@ -134,7 +153,7 @@ def compute_bound(
     model: Any, config: Mapping[str, Any], rank_count: int = 1, *, divides_by_global_scale: bool = False
 ) -> Bound:
     """Raise `UnboundedError` for a model that the bound does not cover."""
-    _check_config(config)
+    check_config(config)
     hidden_size = config.get("hidden_size") or config["n_embd"]
     layers = _measure_layers(model, hidden_size, divides_by_global_scale)
     all_layers = list(layers.values())
@@ -152,10 +171,17 @@ def compute_bound(
             raise UnboundedError(f"the input of a layer can exceed {post_norm_input:.1e}")
     bounds = [_bound_attention_and_mlp(each, config, post_norm_input) for each in layers.values()]
     bounds += [
-        _bound_recurrent_block(each, config, hidden_size) for each in layers.values() if each.convolution_gain
+        _bound_delta_rule(each, config)
+        if config["model_type"] in _GATED_DELTA_TYPES
+        else _bound_recurrent_block(each, config, hidden_size)
+        for each in layers.values()
+        if each.convolution_gain
     ]
     # Each rank adds at most this sum. A drafter projects the residual stream outside its layers.
     residual = _MARGIN * rank_count * (embedding_norm + sum(each.max_residual for each in bounds))
+    if config.get("hc_mult"):
+        # vLLM projects the residual streams before it normalizes them. The result enters a sigmoid.
+        residual *= max(each.get_gain() for each in all_layers if each.matrices)
     residual *= outer_modules.get_gain() if outer_modules.matrices else 1
     values = [residual, *outer_modules.norm_outputs.values(), *(_MARGIN * each.max_value for each in bounds)]
     # An infinite variance makes the output of an RMSNorm zero, but that of a LayerNorm NaN.
@@ -176,7 +202,20 @@ def _bound_attention_and_mlp(layer: _Layer, config: Mapping[str, Any], input_nor
     gain = layer.get_gain() ** (2 if config.get("moe_latent_size") else 1)
     output = (input_norm * gain) ** 2 * gain
     # An attention kernel sums the values before it divides by the sum of their weights.
-    return Bound(max(output, _MAX_TOKEN_COUNT * input_norm * gain**2), output)
+    value_sum = _MAX_TOKEN_COUNT * input_norm * gain**2
+    # An indexer multiplies a normalized key by a query and by a head's weight.
+    index_score = (input_norm * gain) ** 2 * input_norm if config.get("index_topk") else 0
+    return Bound(max(output, value_sum, index_score), output)
+
+
+def _bound_delta_rule(layer: _Layer, config: Mapping[str, Any]) -> Bound:
+    """Keys and queries have norm 1 and the decay is at most 1, so each token adds at most its value."""
+    norm_output, gain = max(layer.norm_outputs.values()) * _multiply_fields(config), layer.get_gain()
+    state = _MAX_TOKEN_COUNT * norm_output * gain * layer.convolution_gain
+    gate = norm_output * gain**2 + layer.max_offset
+    # The output is normalized, gated and projected. A gate of two projections is a sigmoid.
+    output = (norm_output * gain) ** 2
+    return Bound(max(state, output, _MAX_TOKEN_COUNT * gate * layer.max_rate), output)
 
 
 def _bound_recurrent_block(layer: _Layer, config: Mapping[str, Any], hidden_size: int) -> Bound:
@@ -226,7 +265,8 @@ def _measure_layers(model: Any, hidden_size: int, divides_by_global_scale: bool)
                 layer, class_name = layers[layer_path], type(module).__name__
                 if "Norm" in class_name:
                     layer.norm_outputs[name] = _take_norm_output(parameters, hidden_size)
-                    layer.has_layer_norm |= "LayerNorm" in class_name
+                    # An indexer normalizes one projection, whose square `index_score` covers.
+                    layer.has_layer_norm |= "LayerNorm" in class_name and "indexer" not in name
                 _take_recurrent_parameters(layer, name, parameters)
                 matrices = take_matrices(parameters, divides_by_global_scale=divides_by_global_scale)
                 if "Embedding" in class_name:
@@ -272,7 +312,9 @@ def _take_recurrent_parameters(layer: _Layer, module_name: str, parameters: dict
 def _check_matrix_is_visible(module: Any) -> None:
     """Some kernels move a projection's weights into an object of their own."""
     is_projection = getattr(module, "quant_method", None) and "Attention" not in type(module).__name__
-    if is_projection and not any("weight" in name for name, _ in module.named_parameters()):
+    if not is_projection or isinstance(vars(module).get("weight"), torch.Tensor):
+        return
+    if not any("weight" in name for name, _ in module.named_parameters()):
         raise UnboundedError("a kernel holds the weights")
 
 
@@ -284,9 +326,14 @@ def _check_auxiliary_parameters(parameters: Mapping[str, Any]) -> None:
             raise UnboundedError(f"{name} holds {value:.1e}, expected at most {_MAX_AUXILIARY_VALUE:.1e}")
 
 
-def _check_config(config: Mapping[str, Any]) -> None:
-    if config.get("model_type") not in MODEL_TYPES:
+def check_config(config: Mapping[str, Any]) -> None:
+    """Raise `UnboundedError` if the bound covers no model with this configuration, whatever its weights."""
+    if config.get("model_type") not in BOUNDED_TYPES:
         raise UnboundedError(f"the layers of model_type {config.get('model_type')!r} are not known")
+    if config.get("ple_layer_ids"):
+        raise UnboundedError("the n-gram embeddings of ple_layer_ids enter a layer without a normalization")
+    if config.get("attn_res_block_size") or config.get("routed_expert_hidden_size"):
+        raise UnboundedError("the effect of attn_res_block_size and routed_expert_hidden_size is not known")
     for name in _ACTIVATION_FIELDS:
         if config.get(name) not in _ACTIVATIONS:
             raise UnboundedError(f"the effect of {name} {config[name]!r} is not known")

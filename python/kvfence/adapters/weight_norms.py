@@ -10,8 +10,11 @@ from typing import Any, NamedTuple
 
 import torch
 
-# The names of a matrix. Its scales and its bias have the same prefix. vLLM's MLA derives the last two.
-_MATRIX_PATTERN = re.compile(r"(w13_|w2_)?(weight|weight_packed|qweight)|(gate_up|up|down)_proj|W_UK_T|W_UV")
+# The names of a matrix. Its scales and its bias have the same prefix. vLLM's MLA derives the `W_` ones.
+_MATRIX_PATTERN = re.compile(
+    r"(w13_|w2_)?(weight|weight_packed|qweight)|(gate_up|up|down)_proj|W_UK_T|W_UV"
+    r"|(hc_(\w+_)?)?fn|index_kpool_compress_gate"
+)
 _SCALE_SUFFIXES = ("weight_scale", "weight_scale_inv", "scales")
 # Limits the temporary memory on a device that the KV cache has already filled.
 _CHUNK_ELEMENTS = 1 << 24
@@ -40,6 +43,9 @@ def get_max_magnitude(tensor: Any) -> float:
 def read_parameters(module: Any) -> dict[str, Any]:
     """Return the parameters of `module` itself, with a 16-bit weight that vLLM has moved into oneDNN."""
     parameters = dict(module.named_parameters(recurse=False))
+    if isinstance(weight := vars(module).get("weight"), torch.Tensor):
+        # vLLM fuses two projections of an indexer into a weight that is no parameter.
+        parameters["weight"] = weight
     if hasattr(module, "cpu_linear") and "weight" in parameters and not module.weight.numel():
         # The product with the identity matrix is the transposed weight.
         width = getattr(module, "input_size_per_partition", module.input_size)

@@ -4,14 +4,16 @@ from typing import Any
 
 import pytest
 
-from kvfence.adapters.allowlist import MODEL_TYPES, Refusals
+from kvfence.adapters.allowlist import MODEL_TYPES, VLLM_MODEL_TYPES, Refusals
 
 pytest.importorskip("transformers")
 
 import torch
+from model_families import create_text_model, has_implementation
 from models import FIELDS_BY_MODEL_TYPE, create_model
 
 ORIGINAL_LENGTH = {"factor": 4.0, "original_max_position_embeddings": 32}
+SMALL_BUDGETS = {"deepseek_v4": {"index_topk": 32}}
 ACCEPTED_ROPE = [
     {"rope_type": "linear", "factor": 4.0},
     {"rope_type": "proportional", "partial_rotary_factor": 0.5},
@@ -24,11 +26,13 @@ REFUSED_ROPE = [
 ]
 
 
-def is_prefix_independent(model: Any) -> bool:
-    """Compare a prefix of 24 tokens alone with the same prefix in a prompt of 72 tokens."""
-    tokens = torch.arange(1, 73)[None]
+def is_prefix_independent(model: Any, prefix_length: int = 24, prompt_length: int = 72) -> bool:
+    """Compare the output for a prefix alone with that for the same prefix in a longer prompt."""
+    tokens = torch.arange(prompt_length)[None] % 127 + 1
     with torch.no_grad():
-        alone, in_prompt = (model(each, use_cache=False).logits[0, :24] for each in (tokens[:, :24], tokens))
+        alone, in_prompt = (
+            model(each, use_cache=False)[0][0, :prefix_length] for each in (tokens[:, :prefix_length], tokens)
+        )
     return bool((alone - in_prompt).norm() < 2e-5 * alone.norm())
 
 
@@ -43,6 +47,18 @@ def test_accepted_model_type_does_not_depend_on_later_tokens(model_type: str) ->
     model = create_model(model_type, **FIELDS_BY_MODEL_TYPE.get(model_type, {}))
     check_model(model.config.to_dict())
     assert is_prefix_independent(model)
+
+
+@pytest.mark.parametrize("model_type", sorted(filter(has_implementation, VLLM_MODEL_TYPES - MODEL_TYPES)))
+def test_type_that_only_vllm_accepts_does_not_depend_on_later_tokens(model_type: str) -> None:
+    """Both prompts exceed each indexer's budget and the original context of each RoPE scaling."""
+    model = create_text_model(model_type, initializer_range=0.05, **SMALL_BUDGETS.get(model_type, {}))
+    assert is_prefix_independent(model, 259, 330)
+    refusals = Refusals("vLLM")
+    refusals.require_model(model.config.to_dict())
+    refusals.raise_if_any()
+    with pytest.raises(ValueError, match="has not been tested"):
+        check_model(model.config.to_dict())
 
 
 @pytest.mark.parametrize("rope", ACCEPTED_ROPE, ids=lambda rope: rope["rope_type"])

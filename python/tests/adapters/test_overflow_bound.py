@@ -6,15 +6,15 @@ import re
 
 import pytest
 
-from kvfence.adapters.allowlist import MODEL_TYPES
-
 pytest.importorskip("transformers")
 
 import torch
+from model_families import create_text_model, has_implementation
 from models import FIELDS_BY_MODEL_TYPE, create_model
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from kvfence.adapters.overflow_bound import compute_bound, is_overflow_excluded
+from kvfence.adapters.allowlist import MODEL_TYPES
+from kvfence.adapters.overflow_bound import BOUNDED_TYPES, compute_bound, is_overflow_excluded
 from kvfence.adapters.weight_norms import UnboundedError, take_matrices
 
 TOKENS = torch.arange(1, 25)[None]
@@ -22,6 +22,8 @@ FLOAT8 = torch.float8_e4m3fn
 
 
 def create_small_model(model_type="llama", **fields):
+    if model_type not in MODEL_TYPES:
+        return create_text_model(model_type, initializer_range=0.02, ple_layer_ids=[], **fields)
     return create_model(model_type, **FIELDS_BY_MODEL_TYPE.get(model_type, {}) | fields)
 
 
@@ -44,7 +46,10 @@ class ProductRecorder(TorchDispatchMode):
 
 @pytest.mark.parametrize(
     ("model_type", "fields"),
-    [*((each, {}) for each in sorted(MODEL_TYPES)), ("nemotron_h", {"moe_latent_size": 16})],
+    [
+        *((each, {}) for each in sorted(BOUNDED_TYPES) if has_implementation(each)),
+        ("nemotron_h", {"moe_latent_size": 16}),
+    ],
     ids=str,
 )
 def test_model_just_within_the_bound_stays_finite(model_type, fields):
@@ -72,7 +77,8 @@ def test_model_just_within_the_bound_stays_finite(model_type, fields):
 
 @pytest.mark.parametrize("value", [1e38, math.nan])
 @pytest.mark.parametrize(
-    "model_type", ["gpt2", "gpt_oss", "deepseek_v3", "granitemoehybrid", "jamba", "lfm2", "qwen3_5_text"]
+    "model_type",
+    ["gpt2", "gpt_oss", "deepseek_v3", "granitemoehybrid", "jamba", "lfm2", "qwen3_5_text", "glm5_next_text"],
 )
 def test_one_extreme_element_of_any_parameter_is_not_covered(model_type, value):
     model = create_small_model(model_type, tie_word_embeddings=False)
@@ -82,7 +88,7 @@ def test_one_extreme_element_of_any_parameter_is_not_covered(model_type, value):
         original, elements[-1] = float(elements[-1]), value
         covered_names += [name] if is_covered(model) else []
         elements[-1] = original
-    assert covered_names == ["lm_head.weight"]
+    assert covered_names == (["lm_head.weight"] if model_type in MODEL_TYPES else [])
     assert is_covered(model)
 
 

@@ -50,13 +50,15 @@ def count_hit_tokens(config, **arguments):
 @requires_offloading
 def test_each_restriction_names_a_setting_and_refuses_other_values(cluster, model_directory, monkeypatch):
     """A misspelled path would restrict nothing."""
-    from vllm.config import MultiModalConfig
+    from vllm.config import EngramConfig, MultiModalConfig
 
     transfer = setup.create_transfer(cluster, "acme", OFFLOADING)
     config = setup.create_config(
         model_directory, transfer, speculative_config={"method": "ngram", "num_speculative_tokens": 2}
     )
     config.model_config.multimodal_config = MultiModalConfig()
+    config.engram_config = EngramConfig()
+    config.model_config.hf_text_config.model_type = "qwen4_exp_text"
     cache_config, _ = setup.create_caches(config, [["full"]], 64, 32)
     options, coverage = Options.parse({"tenant": "acme"}), acceptance.OFFLOADING_COVERAGE
     acceptance.check_configuration(config, cache_config, options, coverage)
@@ -96,7 +98,6 @@ def test_each_included_setting_exists(create_config):
         ("attention_config.use_non_causal", True),
         ("parallel_config.decode_context_parallel_size", 2),
         ("weight_transfer_config", "nccl"),
-        ("engram_config", "engram"),
     ],
 )
 def test_unsafe_setting_is_refused(create_config, path, value):
@@ -187,15 +188,13 @@ def test_untested_model_type_needs_the_operators_statement(create_config, tmp_pa
         (OFFLOADING, [["full", "fp8"]], {}, "only some attention layers have an FP8"),
         (OFFLOADING, [["full"], ["fp8"]], {"pipeline_parallel_size": 2}, "only some attention layers"),
         (OFFLOADING, [["fp8", "mamba"]], {"dtype": "float16"}, "NaN of a Mamba layer"),
-        (OFFLOADING, [["mla", "indexer"]], {}, "'sparse attention'"),
-        (OFFLOADING, [["full", "chunked"]], {}, "ChunkedLocalAttentionManager"),
+        (DIRECT, [["mla", "indexer"]], {}, "'sparse attention'.*use KvfenceOffloadingConnector"),
+        (DIRECT, [["full", "mla"]], {}, "expected one size"),
+        (OFFLOADING, [["mla", "packed"]], {"dtype": "float16"}, "a quantized part of the KV cache"),
+        (OFFLOADING, [["full", "replay"]], {}, "sliding window with replay"),
+        (OFFLOADING, [["mla", "indexer", "ring"]], {}, "ring buffer"),
+        (OFFLOADING, [["full", "mamba", "ring"]], {"prefix_match_unit": 2}, "ring buffer"),
         (OFFLOADING, [["full", "mamba"]], {"scheduling_policy": "priority"}, "with Mamba layers, scheduling"),
-        (
-            OFFLOADING,
-            [["full", "mamba"]],
-            {"speculative_config": setup.NGRAM},
-            "with Mamba layers, speculative",
-        ),
     ],
 )
 def test_uncovered_layers_are_refused(create_config, stages, arguments, cause):
@@ -204,9 +203,7 @@ def test_uncovered_layers_are_refused(create_config, stages, arguments, cause):
 
 
 @requires_offloading
-@pytest.mark.parametrize(
-    ("stages", "method"), [([["chunked"]], None), ([["mla", "indexer"]], None), ([["full"]], "suffix")]
-)
+@pytest.mark.parametrize(("stages", "method"), [([["sink"]], None), ([["full"]], "suffix")])
 def test_remedy_names_no_connector_that_also_refuses(create_config, stages, method):
     config = create_config(speculative_config=method and dict(setup.NGRAM))
     if method:

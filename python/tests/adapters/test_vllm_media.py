@@ -157,3 +157,16 @@ def test_pending_store_does_not_copy_a_page_that_the_cpu_runner_has_zeroed(creat
         writer.run_until_idle()
     with Engine(config) as reader:
         assert [reader.run_prompt(prompt) for prompt in prompts] == [token_count] * len(prompts)
+
+
+@pytest.mark.parametrize("route", ROUTES)
+@pytest.mark.parametrize("is_bidirectional", [False, True])
+def test_image_with_bidirectional_attention_bypasses_the_cache(create_config, route, is_bidirectional):
+    from test_vllm_guards import create_image
+
+    config = create_config(route, hf_overrides={"is_mm_prefix_lm": is_bidirectional})
+    with Engine(config) as engine:
+        guard = engine.get_connector()._scheduler_guard
+        assert guard.is_cacheable(engine.add_request(PROMPT).request)
+        with_image = engine.add_request(PROMPT, **create_image(1, "image")).request
+        assert guard.is_bypassing(with_image) == is_bidirectional

@@ -114,3 +114,13 @@ def test_router_that_can_divide_by_zero_is_not_covered(create_config, monkeypatc
     assert not overflow.is_worker_bounded(config, model, None)
     monkeypatch.setattr(overflow, "current_platform", SimpleNamespace(is_cuda=lambda: True))
     assert overflow.is_worker_bounded(config, model, None)
+
+
+@setup.requires_offloading
+def test_packed_indexer_needs_the_bound_without_any_other_quantizer(create_config):
+    config, stages = create_config(setup.OFFLOADING), [["mla", "packed"]]
+    config.model_config.hf_text_config.index_topk = 16
+    with Engine(config, stages, models=[create_overflowing_model()]) as engine:
+        engine.run_prompt(PROMPT)
+    assert engine.get_metric(DISABLED_METRIC, "hidden_overflow") == 1
+    assert [count_hit_tokens(config, stages) for _ in range(2)] == [0, HIT_TOKENS]

@@ -182,7 +182,7 @@ def test_engine_with_a_refused_setting_serves_without_the_cache(create_config, m
 @pytest.mark.parametrize("route", [OFFLOADING])
 def test_refused_layer_of_one_stage_disables_every_process(create_config):
     config = create_config(settings={"serve_if_refused": True}, pipeline_parallel_size=2)
-    stages = [["full"], ["full", "chunked"]]
+    stages = [["full"], ["full", "sink"]]
     _, caches = setup.create_caches(config, stages, 128, 32)
     wrappers = [create_wrapper(copy.deepcopy(config)) for _ in stages]
     for wrapper in wrappers:

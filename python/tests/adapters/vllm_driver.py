@@ -54,6 +54,9 @@ class Generation:
     seconds: float
     # What a prefill engine hands to a decode engine, for the first prompt.
     transfer_parameters: dict[str, Any] | None
+    # For each prompt: the tokens that were not computed, and each step's log-probabilities by token id.
+    cached_token_counts: list[int]
+    distributions: list[list[dict[int, float]]]
 
 
 class Engine:
@@ -97,19 +100,19 @@ class Engine:
     ) -> Generation:
         """Generate greedily. Raise `EOFError` if the engine did not start or has died."""
         counts_before = self.get_block_counts()
-        outputs, seconds, transfer_parameters = self._call(
+        outputs, *details = self._call(
             "generate", prompts, (inputs or {}) | ({"cache_salt": salt} if salt else {}), sampling
         )
         counts = self.get_block_counts() - counts_before
         load_counts = Counter({name: count for name, count in counts.items() if name.startswith("load_")})
-        return Generation(outputs, load_counts, seconds, transfer_parameters)
+        return Generation(outputs, load_counts, *details)
 
     def get_block_counts(self) -> Counter[str]:
         return self._call("get_block_counts")
 
-    def call_workers(self, method: str, **keywords: Any) -> None:
-        """Call a method of vLLM's workers or of `WorkerExtension`."""
-        self._call("call_workers", method, keywords)
+    def call_workers(self, method: str, **keywords: Any) -> list[Any]:
+        """Call a method of vLLM's workers or of `WorkerExtension`, and return their results."""
+        return self._call("call_workers", method, keywords)
 
     def wait_for_stores(self) -> None:
         """Wait until no store pins a page, and empty the local prefix cache."""
@@ -163,7 +166,7 @@ class _Server:
 
     def generate(
         self, prompts: list[list[int]], fields: dict[str, Any], sampling: dict[str, Any]
-    ) -> tuple[list[list[tuple[int, float]]], float, Any]:
+    ) -> tuple[Any, ...]:
         import vllm
         from vllm.lora.request import LoRARequest
 
@@ -183,7 +186,12 @@ class _Server:
             [(token, step[token].logprob) for token, step in zip(each.token_ids, each.logprobs, strict=True)]
             for each in completions
         ]
-        return outputs, seconds, results[0].kv_transfer_params
+        distributions = [
+            [{token: entry.logprob for token, entry in step.items()} for step in each.logprobs]
+            for each in completions
+        ]
+        cached_token_counts = [each.num_cached_tokens for each in results]
+        return outputs, seconds, results[0].kv_transfer_params, cached_token_counts, distributions
 
     def get_block_counts(self) -> Counter[str]:
         # The front end reads the engine's statistics only while it waits for an output.
@@ -199,8 +207,8 @@ class _Server:
         counts["preemptions"] = sum(each.value for each in metrics if each.name == "vllm:num_preemptions")
         return counts
 
-    def call_workers(self, method: str, keywords: dict[str, Any]) -> None:
-        self.llm.collective_rpc(method, kwargs=keywords)
+    def call_workers(self, method: str, keywords: dict[str, Any]) -> list[Any]:
+        return self.llm.collective_rpc(method, kwargs=keywords)
 
     def reset_prefix_cache(self) -> bool:
         # The tier's stores end before it empties its host buffer.

@@ -29,6 +29,7 @@ from vllm.v1 import kv_cache_interface as interface
 PAGE_TOKENS = 16
 BLOCK_TOKENS = 32
 WINDOW_TOKENS = 40
+CHUNK_TOKENS = 80
 DIRECT = {"kv_connector": "KvfenceConnector", "kv_connector_module_path": "kvfence.adapters.vllm.connector"}
 OFFLOADING = {
     "kv_connector": "KvfenceOffloadingConnector",
@@ -133,7 +134,7 @@ def create_worker_connector(config, cache_config):
 def create_caches(config, stages, page_count, head_size):
     """Return the scheduler's `KVCacheConfig`, and that of each worker with its tensors.
 
-    `stages` has the kinds of the layers of each worker: "full", "mla", "window" or "mamba".
+    `stages` has the kinds of the layers of each worker, such as "full", "mla", "window" or "mamba".
     """
     config.kv_transfer_config.engine_id = uuid.uuid4().hex
     config.cache_config.num_gpu_blocks = config.cache_config.num_gpu_blocks_override = page_count
@@ -163,8 +164,22 @@ def create_caches(config, stages, page_count, head_size):
             interface.MLAAttentionSpec(**shape, cache_role=interface.SparseCacheRole.INDEXER)
         ),
         "window": managers.SlidingWindowManager.layer_config(attention, sliding_window=WINDOW_TOKENS),
-        "chunked": managers.ChunkedLocalAttentionManager.layer_config(attention, attention_chunk_size=64),
-        "mamba": managers.MambaManager.layer_config(mamba, enable_prefix_caching=True),
+        "chunked": managers.ChunkedLocalAttentionManager.layer_config(
+            attention, attention_chunk_size=CHUNK_TOKENS
+        ),
+        "packed": managers.FullAttentionManager.layer_config(
+            interface.MLAAttentionSpec(
+                **shape | {"dtype": torch.uint8}, cache_role=interface.SparseCacheRole.INDEXER
+            )
+        ),
+        "ring": managers.CircularBufferManager.layer_config(attention),
+        "sink": managers.SinkFullAttentionManager.layer_config(attention, sink_len=PAGE_TOKENS),
+        "replay": managers.SlidingWindowManager.layer_config(
+            attention, sliding_window=WINDOW_TOKENS, bounded_replay=True
+        ),
+        "mamba": managers.MambaManager.layer_config(
+            mamba, enable_prefix_caching=True, num_speculative_blocks=config.num_speculative_tokens
+        ),
     }
     indices = iter(range(100))
     layer_configs = [{f"layers.{next(indices)}.{kind}": layers[kind] for kind in stage} for stage in stages]

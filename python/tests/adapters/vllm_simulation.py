@@ -7,6 +7,7 @@ Each forward pass checks every state that the real one would read, and writes wr
 import copy
 import functools
 import itertools
+import math
 import pickle
 import random
 import time
@@ -32,6 +33,7 @@ from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output import StructuredOutputManager
 
 from kvfence.adapters.vllm.disabled_connector import DisabledConnector
+from kvfence.adapters.vllm.groups import list_groups
 
 # Correct and wrong states are finite in every dtype, so that the connectors would store both.
 WRONG_STATE = 1
@@ -93,7 +95,7 @@ class Engine:
             config,
             self._cache_config,
             StructuredOutputManager(config),
-            PAGE_TOKENS,
+            math.lcm(*(each.page_tokens for each in list_groups(self._cache_config))),
             hash_block_size=hash_tokens,
             **stats_argument,
         )
@@ -284,6 +286,8 @@ class Engine:
             read, written = np.arange(start), np.arange(start, end)
             if name.endswith("window"):
                 read = read[-(WINDOW_TOKENS - 1) :]
+            if name.endswith("chunked"):
+                read = read[start - start % setup.CHUNK_TOKENS :]
             slots = np.arange(end) % PAGE_TOKENS
             if name.endswith("mamba"):
                 # A page has one state, that of the last token that was computed in it.

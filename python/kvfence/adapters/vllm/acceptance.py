@@ -42,7 +42,7 @@ _RESTRICTIONS: _Restrictions = {
         "use a cryptographic hash: a collision would be a wrong hit",
     ),
     "cache_config.cache_dtype": (
-        ["auto", "float16", "bfloat16", "fp8", "fp8_e4m3", "fp8_e5m2"],
+        ["auto", "float16", "bfloat16", "fp8", "fp8_e4m3", "fp8_e5m2", "fp8_ds_mla"],
         "use one of these KV cache dtypes",
     ),
     "cache_config.kv_cache_dtype_skip_layers": (
@@ -55,7 +55,6 @@ _RESTRICTIONS: _Restrictions = {
     "device_config.device_type": (["cpu", "cuda"], "use a CPU or a CUDA or ROCm device"),
     "model_config.runner_type": (["generate"], "use a generative model"),
     "model_config.is_prefix_caching_supported": ([True], "use a model for which vLLM caches prefixes"),
-    "model_config.is_mm_prefix_lm": (_UNSET, "set language_model_only: the attention to media is not causal"),
     "model_config.enable_sleep_mode": (_UNSET, _CHANGES_WEIGHTS),
     "model_config.checkpoint_prepare_on_startup": (_UNSET, _UNTESTED),
     "model_config.model_class_overrides": (_UNSET, _UNTESTED),
@@ -76,7 +75,8 @@ _RESTRICTIONS: _Restrictions = {
     "parallel_config.worker_cls": (_WORKER_CLASSES, "use vLLM's worker, with worker_extension_cls if needed"),
     "scheduler_config.scheduler_cls": (_UNSET, "use vLLM's scheduler"),
     "aux_output_config.enabled": (_UNSET, "unset enable_return_routed_experts: blocks hold no routing data"),
-    "engram_config": (_UNSET, "use a model whose state is all in the KV cache"),
+    "engram_config.disk_offload": (_UNSET, "unset it: each step would read the checkpoint again"),
+    "engram_config.peer_group_size": ([None, 0], "unset it: kvfence cannot hash another engine's weights"),
     "diffusion_config": (_UNSET, _NOT_CAUSAL),
     "ec_transfer_config": (_UNSET, "unset it: kvfence cannot verify another engine's encoder outputs"),
     "model_share_config": (_UNSET, "unset it: kvfence cannot hash another process's weights"),
@@ -109,7 +109,10 @@ DIRECT_COVERAGE = Coverage(
 )
 OFFLOADING_COVERAGE = Coverage(
     releases=Releases("vllm", ["0.36.0"]),
-    group_kinds=[groups.FULL_ATTENTION, groups.MLA, groups.SLIDING_WINDOW, groups.MAMBA],
+    group_kinds=[
+        *(groups.FULL_ATTENTION, groups.MLA, groups.SLIDING_WINDOW, groups.CHUNKED, groups.MAMBA),
+        *(groups.SPARSE, groups.LATENT_WINDOW, groups.RING_BUFFER),
+    ],
     group_remedy="use a model with these kinds of layers",
     restrictions={
         "cache_config.enable_prefix_caching": ([True], "enable it"),
@@ -159,7 +162,7 @@ def require_safe_engine(
     refusals = Refusals("vLLM")
     _check_settings(refusals, config, coverage, siblings)
     refusals.require_model(
-        config.model_config.hf_text_config.to_dict(),
+        describe_text_model(config.model_config),
         rope_types=_list_rope_types(config.model_config),
         verified_model_type=settings.get("verified_model_type"),
     )
@@ -192,6 +195,13 @@ def _check_settings(
     if importlib.metadata.version("vllm").startswith("0.33."):
         stage_count = config.parallel_config.pipeline_parallel_size
         refusals.require_one_of("parallel_config.pipeline_parallel_size", stage_count, [1], "use vLLM 0.36")
+    # For Qwen4, vLLM derives each step's n-grams from the request's tokens, also after a hit.
+    refusals.refuse_if(
+        getattr(config, "engram_config", None)
+        and config.model_config.hf_text_config.model_type != "qwen4_exp_text",
+        "the model has n-gram embeddings, which only Qwen4 has been tested with",
+        "use a model whose state is all in the KV cache",
+    )
     refusals.refuse_if(
         get_setting(config, "model_config.hf_config.quantization_config_file"),
         "hf_overrides names a quantization_config_file, which kvfence does not hash",
@@ -220,24 +230,60 @@ def _check_layers(
         f"the model has {group_count} KV cache groups, expected 1",
         remedy,
     )
-    # A drafter's checkpoint can select FP8 with `kv_cache_scheme`, which no setting shows.
-    specs = [spec for each in groups_by_worker for group in each for spec in group.specs]
-    fp8_flags = {spec.dtype.itemsize == 1 for spec in specs if hasattr(spec, "head_size")}
+    cache_groups = [group for each in groups_by_worker for group in each]
+    page_sizes = sorted({spec.page_size_bytes for group in cache_groups for spec in group.specs})
     refusals.refuse_if(
-        len(fp8_flags) > 1,
-        "only some attention layers have an FP8 KV cache, which stores the others' NaN as a finite value",
-        "set kv_cache_dtype to a value other than 'auto'",
+        coverage is DIRECT_COVERAGE and len(page_sizes) > 1,
+        f"the layers have pages of {page_sizes} bytes, expected one size",
+        remedy,
     )
-    for model in filter(
-        None, [config.model_config, get_setting(config, "speculative_config.draft_model_config")]
-    ):
-        refuse_hidden_overflow(refusals, model, groups.MAMBA in kinds and any(fp8_flags))
+    _check_precisions(refusals, config, cache_groups, kinds)
     if groups.MAMBA in kinds:
         # vLLM moves Mamba states between pages when it allocates a chunk, even if it then cancels the chunk.
         policy = config.scheduler_config.policy
         refusals.require_one_of("with Mamba layers, scheduling_policy", policy, ["fcfs"], "use 'fcfs'")
-        method = get_setting(config, "speculative_config.method")
-        refusals.require_one_of("with Mamba layers, speculative_config.method", method, [None], _UNTESTED)
+    # No load fills a ring buffer, so a hit must end with a compressed group of tokens. Beside Mamba layers
+    # it ends with a page. Without them, vLLM can resume at the last token of a prompt.
+    refusals.refuse_if(
+        groups.RING_BUFFER in kinds
+        and (groups.MAMBA not in kinds or get_setting(config, "cache_config.prefix_match_unit")),
+        "an indexer keeps its last keys in a ring buffer, and a hit could end between two compressed groups",
+        "unset prefix_match_unit, and use a model that also has Mamba layers",
+    )
+
+
+def _check_precisions(
+    refusals: Refusals, config: Any, cache_groups: Sequence[groups.Group], kinds: Collection[str]
+) -> None:
+    # A drafter's checkpoint can select FP8 with `kv_cache_scheme`, which no setting shows.
+    # For sparse attention, whose layers differ by design, `overflow` requires the bound instead.
+    is_mixed = groups.has_mixed_precision(cache_groups)
+    refusals.refuse_if(
+        is_mixed and groups.SPARSE not in kinds,
+        "only some attention layers have an FP8 KV cache, which stores the others' NaN as a finite value",
+        "set kv_cache_dtype to a value other than 'auto'",
+    )
+    specs = [spec for group in cache_groups for spec in group.specs if hasattr(spec, "head_size")]
+    has_fp8 = any(spec.dtype.itemsize == 1 for spec in specs)
+    refusals.refuse_if(
+        (is_mixed or any(map(groups.is_packed, specs))) and str(config.model_config.dtype) == "torch.float16",
+        "dtype is float16, and a quantized part of the KV cache stores its NaN as a finite value",
+        "set dtype to bfloat16",
+    )
+    for model in filter(
+        None, [config.model_config, get_setting(config, "speculative_config.draft_model_config")]
+    ):
+        refuse_hidden_overflow(refusals, model, groups.MAMBA in kinds and has_fp8)
+
+
+def describe_text_model(model_config: Any) -> dict[str, Any]:
+    """Return the language model's configuration. `to_dict` omits the type of one in Mistral's format."""
+    text_config = model_config.hf_text_config
+    # That format calls every dense model a "transformer", and vLLM selects the class by its fields.
+    is_mistral = text_config.model_type == "transformer" and text_config.architectures == [
+        "MistralForCausalLM"
+    ]
+    return {**text_config.to_dict(), "model_type": "mistral" if is_mistral else text_config.model_type}
 
 
 def _list_rope_types(model_config: Any) -> set[str]:
@@ -245,7 +291,7 @@ def _list_rope_types(model_config: Any) -> set[str]:
 
     vLLM runs many models with the code of transformers, which selects them by a batch's largest position.
     """
-    rope_types = {*ROPE_TYPES, "mrope"}
+    rope_types = {*ROPE_TYPES, "mrope", "deepseek_llama_scaling"}
     if model_config.max_model_len <= getattr(model_config.hf_text_config, "max_position_embeddings", 0):
         rope_types.add("dynamic")
     # vLLM 0.36 fixes these factors in that code too.

@@ -326,7 +326,9 @@ def create_scheduler_guard(
         # A front end without the hooks passes a caller's tensors, which can shift other media in a batch.
         can_hash_media=media_config is not None
         and media_config.mm_processor_cache_type == "lru"
-        and is_front_end_restricted(config),
+        and is_front_end_restricted(config)
+        # Gemma's image tokens attend to later ones, so their state depends on where a forward pass ends.
+        and not config.model_config.is_mm_prefix_lm,
         is_decode_engine=is_decode_engine,
         overflow_policy=create_overflow_policy(
             config,

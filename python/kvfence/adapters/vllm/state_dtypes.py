@@ -10,6 +10,7 @@ from vllm.platforms import current_platform
 
 import kvfence
 from kvfence._native import is_finite
+from kvfence.adapters.vllm.groups import is_packed
 
 
 class RowRange(NamedTuple):
@@ -67,6 +68,8 @@ def list_row_ranges(worker: Any, kv_caches: Mapping[str, Any]) -> list[RowRange]
         tensors.append((each.tensor.data_ptr(), each.page_size_bytes, offset))
         offset += each.page_size_bytes * spec.blocks_per_chunk
     for group_id, group in enumerate(worker.kv_cache_config.kv_cache_groups):
+        if group_id not in worker.kv_cache_config.prefix_cacheable_group_ids:
+            continue
         for name, layer_spec in group.kv_cache_specs.items():
             for dtype, address, byte_count in _iterate_first_page(worker, layer_spec, kv_caches[name]):
                 offsets = [
@@ -90,6 +93,9 @@ def _iterate_first_page(worker: Any, spec: Any, tensor: Any) -> Iterator[tuple[s
         for state in spec.split_states(tensor):
             if state.is_floating_point() and state.numel():
                 yield str(state.dtype), state.data_ptr(), state[0].nbytes
+        return
+    if is_packed(spec):
+        # Its quantizer has made every value finite. `overflow` requires the bound for such a model.
         return
     dtype, element_bytes = get_attention_dtype(worker.vllm_config, [spec]), tensor.element_size()
     page_stride = len(tensor) // worker.kv_cache_config.num_blocks * tensor.stride(0) * element_bytes

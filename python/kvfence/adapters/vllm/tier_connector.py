@@ -108,7 +108,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         check_configuration(vllm_config, kv_cache_config, self._options, OFFLOADING_COVERAGE)
         request_page_zeroing(kv_cache_config)
         self._is_decode_engine = has_consumer_sibling(vllm_config)
-        self._pages_per_chunk = _choose_pages_per_chunk(vllm_config, kv_cache_config, self._options)
+        self._pages_per_chunk = choose_pages_per_chunk(vllm_config, kv_cache_config, self._options)
         self._buffer_files = BufferFiles(Path(SHM_PATH), vllm_config.kv_transfer_config.engine_id)
         super().__init__(_translate_config(vllm_config, self._pages_per_chunk), role, kv_cache_config)
         self._client: kvfence.Client | None = None
@@ -313,7 +313,8 @@ def _parse_options(config: Any) -> Options:
     return Options.parse(config.kv_transfer_config.kv_connector_extra_config, "host_buffer_bytes")
 
 
-def _choose_pages_per_chunk(config: Any, kv_cache_config: Any, options: Options) -> int:
+def choose_pages_per_chunk(config: Any, kv_cache_config: Any, options: Options) -> int:
+    """Return the pages of each group that form one chunk."""
     groups = list_groups(kv_cache_config)
     page_tokens = max(group.page_tokens for group in groups)
     if any(group.kind == MAMBA for group in groups):
