@@ -1,6 +1,7 @@
 //! The `kvfence` command.
 
 mod check_engine;
+mod check_model;
 mod clear_host_cache;
 mod demo;
 mod explain;
@@ -54,6 +55,8 @@ enum Command {
     Explain(explain::ExplainOptions),
     /// Check that two engines share state through the cache and answer as one without it
     CheckEngine(check_engine::CheckEngineOptions),
+    /// Check whether vLLM's connectors accept a model, without its weights
+    CheckModel(check_model::CheckModelOptions),
     /// Print a new cluster secret, or convert a file of plain secrets
     Secret(secret::SecretOptions),
     /// Print a client token
@@ -96,6 +99,7 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
             Command::Top(options) => top::run_top(options).await,
             Command::Explain(options) => explain::explain_prompt(options).await,
             Command::CheckEngine(options) => check_engine::check_engines(&options),
+            Command::CheckModel(options) => check_model::check_model(options),
             Command::Secret(options) => secret::print_secrets(options),
             Command::Token(options) => token::print_token(options),
             Command::Purge(options) => purge::purge_blocks(options).await,
