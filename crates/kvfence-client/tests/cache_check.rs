@@ -97,7 +97,8 @@ fn cancelled_get_behind_a_hole_does_not_delay_the_miss_of_an_earlier_block() {
             operation: Operation::Restore,
             keys: identity.build().unwrap().derive_keys(&[0, 1, 2]).unwrap(),
             started_at: now,
-            timeout: Duration::from_secs(1),
+            // A new client's window covers all three blocks only within a long timeout.
+            timeout: Duration::from_secs(60),
             allow_holes: false,
             lookup_mode: Default::default(),
         };

@@ -19,6 +19,8 @@ use kvfence_core::time::Timestamp;
 use kvfence_core::write_admission::LastPurge;
 
 const MEMBER_COUNT: u64 = 480;
+/// Within this, a new client's window covers a run.
+const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 const NOW: Timestamp = Timestamp::ZERO;
 
 fn create_state_with_ring() -> State {
@@ -299,8 +301,8 @@ fn closed_client_keeps_nothing_of_a_call() {
 #[test]
 fn ended_store_leaves_the_queues_of_all_nodes_and_other_stores_stay() {
     let mut state = create_state_with_ring();
-    let store = CallRequest { operation: Operation::Store, ..create_lookup(0) };
-    // The first store fills the upload windows, and the others wait.
+    let store = CallRequest { operation: Operation::Store, timeout: LONG_TIMEOUT, ..create_lookup(0) };
+    // The first store fills the window with one run, and the others wait.
     let ids = [(); 3].map(|()| state.handle_call(NOW, store.clone()));
     let mut list_reserves = |ended_ids: &[CallId], closed_connections: &[ConnectionId]| {
         ended_ids.iter().for_each(|&id| state.handle_call_end(NOW, id, Reason::Cancelled));
@@ -319,7 +321,7 @@ fn ended_store_leaves_the_queues_of_all_nodes_and_other_stores_stay() {
     };
     let (first, _) = list_reserves(&[], &[]);
     let (second, _) = list_reserves(&ids[..1], &first);
-    assert_eq!((first.len(), second.len()), (10, 10));
+    assert_eq!((first.len(), second.len()), (1, 1));
     assert_eq!(list_reserves(&ids[1..], &second), (Vec::new(), true));
 }
 
@@ -330,7 +332,10 @@ fn list_reserves_after(outcome: ReserveOutcome) -> Vec<(bool, u32)> {
     let identity = Identity::builder("acme", "m", "l").block_bytes(2 << 20).build().unwrap();
     let keys = identity.derive_keys(&Vec::from_iter(0..4 * 256)).unwrap();
     let (first_key, ring_version) = (keys.keys()[0], state.get_ring().version);
-    state.handle_call(NOW, CallRequest { operation: Operation::Store, keys, ..create_lookup(0) });
+    state.handle_call(
+        NOW,
+        CallRequest { operation: Operation::Store, keys, timeout: LONG_TIMEOUT, ..create_lookup(0) },
+    );
     let (mut reserves, mut outcome) = (Vec::new(), Some(outcome));
     while let Some(action) = state.poll_action() {
         match action {

@@ -126,6 +126,23 @@ impl World {
         client.run_actions(&mut self.context);
     }
 
+    /// Like [`Self::start_call`], but with `timeout` and `allow_holes`.
+    pub fn start_call_with(
+        &mut self,
+        group_index: usize,
+        (operation, keys): (Operation, KeyChain),
+        timeout: Duration,
+        allow_holes: bool,
+    ) {
+        let usual_timeout =
+            std::mem::replace(&mut self.context.groups[group_index].workload.timeout, timeout);
+        let client = self.clients.iter_mut().find(|client| client.group_index == group_index);
+        let client = client.expect("the group has a client");
+        client.start_call(operation, keys, allow_holes, &mut self.context);
+        self.context.groups[group_index].workload.timeout = usual_timeout;
+        client.run_actions(&mut self.context);
+    }
+
     /// Starts a call on the first client of a group without load, and advances the time until it has ended.
     pub fn run_call(&mut self, group_index: usize, operation: Operation, keys: KeyChain) -> CallRecord {
         let record_index = self.get_records(group_index).len();

@@ -75,14 +75,9 @@ fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_two_stalls()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_stalls_of_five_nodes() {
     assert_eq!(count_hits_behind_queue(0, &[5]), 128);
-    assert_eq!(
-        count_hits_behind_queue(130, &[5]),
-        128,
-        "known issue: the restore is serial and ends at its deadline"
-    );
+    assert_eq!(count_hits_behind_queue(130, &[5]), 128);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfence_core::keys::{BlockKey, HashOrder};
 use kvfence_core::message::Batch;
@@ -11,6 +12,7 @@ use kvfence_core::time::Timestamp;
 
 use super::action::{CallId, CallRequest, NodeId};
 use super::ring::View;
+use super::window::{Demand, Transfer};
 use crate::outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Status};
 
 /// A request is repeated at most this often after its connection or its node was lost.
@@ -18,12 +20,24 @@ pub(super) const MAX_RETRY_COUNT: u8 = 3;
 /// A call works on at most this many blocks beyond its settled ones, and one event settles about as many at most.
 pub(super) const HORIZON_BLOCKS: usize = 4096;
 
+/// How many runs a call asks about at once. Unless it is parallel, it also asks a run's candidates one at a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Concurrency {
+    Parallel,
+    /// As many blocks as are located, so at most half of the requests are for blocks behind a failure.
+    Doubling,
+    /// One run.
+    Serial,
+}
+
 #[derive(Clone)]
 struct Block {
     /// The node that holds the block, or was asked last.
     node: Option<NodeId>,
     /// Whether it needs no further search or reserve.
     is_located: bool,
+    /// Whether it needs the client's link no longer.
+    is_released: bool,
     retry_count: u8,
     source: BlockSource,
     result: Option<(Status, Reason)>,
@@ -48,6 +62,14 @@ pub(super) struct Blocks {
     needed_count: usize,
     located_count: usize,
     settled_count: usize,
+    /// Only the blocks before this index may be transferred. It last advanced at `granted_at`.
+    frontier: usize,
+    granted_at: Timestamp,
+    /// The unreleased blocks before the frontier.
+    in_flight_count: usize,
+    /// See [`Demand`].
+    skipped_count: usize,
+    node_delay: Duration,
 }
 
 impl Blocks {
@@ -56,8 +78,14 @@ impl Blocks {
         let run_layout = (!view.nodes().is_empty()).then(|| view.ring().run_layout);
         let listed_count =
             if order == HashOrder::Unknown { slice.len().min(HORIZON_BLOCKS) } else { slice.len() };
-        let block =
-            Block { node: None, is_located: false, retry_count: 0, source: BlockSource::Node, result: None };
+        let block = Block {
+            node: None,
+            is_located: false,
+            is_released: false,
+            retry_count: 0,
+            source: BlockSource::Node,
+            result: None,
+        };
         Self {
             call,
             run_layout,
@@ -71,6 +99,11 @@ impl Blocks {
             needed_count: slice.len(),
             located_count: 0,
             settled_count: 0,
+            frontier: 0,
+            granted_at: request.started_at,
+            in_flight_count: 0,
+            skipped_count: 0,
+            node_delay: Duration::ZERO,
             request,
         }
     }
@@ -200,15 +233,18 @@ impl Blocks {
         }
     }
 
-    /// Begins the runs that the horizon has reached, or with `is_serial` the one whose predecessors are located.
-    /// Returns whether any run needs a decision.
-    pub(super) fn start_runs(&mut self, is_serial: bool) -> bool {
+    /// Begins the runs that the horizon and `concurrency` allow. Returns whether any run needs a decision.
+    pub(super) fn start_runs(&mut self, concurrency: Concurrency) -> bool {
         if self.is_complete() {
             return false;
         }
         let horizon = (self.count_settled_blocks() + HORIZON_BLOCKS).min(self.len());
-        let end = if is_serial { horizon.min(self.count_located_blocks() + 1) } else { horizon };
-        let end = self.get_position(end);
+        let end = match concurrency {
+            Concurrency::Parallel => horizon,
+            Concurrency::Doubling => 2 * self.count_located_blocks() + 1,
+            Concurrency::Serial => self.count_located_blocks() + 1,
+        };
+        let end = self.get_position(end.min(horizon));
         let first_unlisted = self.runs.last().map_or(end, |run| run.end);
         self.runs.extend((first_unlisted..end).map(|position| position..position + 1));
         while self.runs.get(self.started_run_count).is_some_and(|run| run.start < end) {
@@ -238,10 +274,72 @@ impl Blocks {
         if self.blocks[index].result.is_none() {
             self.blocks[index].result = Some((status, reason));
             self.set_located(index, true);
+            self.release_block(index);
+            self.skipped_count = if reason == Reason::Ok { 0 } else { self.skipped_count + 1 };
             if status != Status::Hit && self.stops_at_hole() {
                 self.needed_count = self.needed_count.min(index + 1);
                 self.mark_run_changed(self.find_run(index));
             }
+        }
+    }
+
+    pub(super) fn frontier(&self) -> usize {
+        self.frontier
+    }
+
+    pub(super) fn granted_at(&self) -> Timestamp {
+        self.granted_at
+    }
+
+    /// Records that block `index` needs the client's link no longer.
+    pub(super) fn release_block(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.blocks[index].is_released, true) && index < self.frontier {
+            self.in_flight_count -= 1;
+        }
+    }
+
+    /// See [`Demand::node_delay`].
+    pub(super) fn record_node_delay(&mut self, delay: Duration) {
+        self.node_delay = self.node_delay.max(delay);
+    }
+
+    fn find_frontier_limit(&mut self) -> usize {
+        self.needed_count.min(self.count_settled_blocks() + HORIZON_BLOCKS)
+    }
+
+    /// Moves the frontier over `block_count` unreleased blocks, and marks their runs for a decision.
+    pub(super) fn advance_frontier(&mut self, block_count: usize, now: Timestamp) {
+        let (first, end) = (self.frontier, self.find_frontier_limit());
+        let expected_count = self.in_flight_count + block_count;
+        while self.frontier < end && self.in_flight_count < expected_count {
+            self.in_flight_count += usize::from(!self.blocks[self.frontier].is_released);
+            self.frontier += 1;
+        }
+        self.granted_at = now;
+        (self.find_run(first)..=self.find_run(self.frontier - 1)).for_each(|run| self.mark_run_changed(run));
+    }
+
+    pub(super) fn create_transfer(&self) -> Transfer {
+        let (whole, positions, _) = self.request.keys.to_parts();
+        Transfer {
+            chain_hash: whole.last().map_or(0, BlockKey::to_short_hash),
+            positions,
+            block_bytes: self.block_bytes(),
+            started_at: self.request.started_at,
+            timeout: self.request.timeout,
+        }
+    }
+
+    pub(super) fn create_demand(&mut self) -> Demand {
+        let first_gap = self.count_settled_blocks();
+        Demand {
+            in_flight_count: self.in_flight_count,
+            waiting_count: self.find_frontier_limit().saturating_sub(self.frontier),
+            skipped_count: self.skipped_count,
+            run_length: (self.runs.get(self.find_run(self.frontier)).map_or(0, Range::len))
+                .max(self.run_layout.map_or(0, |layout| layout.run_length.into())),
+            node: self.blocks.get(first_gap).and_then(|block| block.node),
+            node_delay: self.node_delay,
         }
     }
 

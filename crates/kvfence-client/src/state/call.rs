@@ -2,7 +2,7 @@
 
 use super::action::{CallId, CallRequest};
 use super::answers::Decision;
-use super::blocks::{Blocks, HORIZON_BLOCKS};
+use super::blocks::{Blocks, Concurrency, HORIZON_BLOCKS};
 use super::context::{Context, Failure};
 use super::pool::AwaitedBlocks;
 use super::restore::Restore;
@@ -16,12 +16,11 @@ pub(super) enum Call {
 }
 
 impl Call {
-    /// With `is_paced`, a restore's window starts small.
-    pub(super) fn new(id: CallId, request: CallRequest, is_paced: bool, context: &Context) -> Self {
+    pub(super) fn new(id: CallId, request: CallRequest, context: &Context) -> Self {
         let blocks = Blocks::new(id, request, &context.view);
         match blocks.request().operation {
             Operation::Store => Self::Store(Store::new(blocks)),
-            _ => Self::Restore(Restore::new(blocks, is_paced, context.now)),
+            _ => Self::Restore(Restore::new(blocks)),
         }
     }
 
@@ -39,24 +38,31 @@ impl Call {
         }
     }
 
-    /// Makes every decision that has become possible, and returns whether the outcome is settled. A serial call asks
-    /// one node about one run at a time. If more than [`HORIZON_BLOCKS`] blocks fail without a request, the remaining runs
-    /// stay changed for a later event.
-    pub(super) fn advance(&mut self, is_serial: bool, context: &mut Context) -> bool {
+    /// Makes every decision that has become possible, and returns whether the outcome is settled. If more than
+    /// [`HORIZON_BLOCKS`] blocks fail without a request, the remaining runs stay changed for a later event.
+    pub(super) fn advance(&mut self, concurrency: Concurrency, context: &mut Context) -> bool {
         let max_settled_count = self.blocks_mut().count_settled_blocks() + HORIZON_BLOCKS;
-        self.blocks_mut().start_runs(is_serial);
+        self.blocks_mut().start_runs(concurrency);
         while !self.blocks_mut().is_complete() {
             match self {
-                Self::Restore(restore) => restore.advance(is_serial, context),
+                Self::Restore(restore) => restore.advance(concurrency != Concurrency::Parallel, context),
                 Self::Store(store) => store.advance(context),
             }
-            if !self.blocks_mut().start_runs(is_serial)
+            if !self.blocks_mut().start_runs(concurrency)
                 || self.blocks_mut().count_settled_blocks() >= max_settled_count
             {
                 break;
             }
         }
         self.blocks_mut().is_complete()
+    }
+
+    /// Tells the call's window what it has in flight and asks for. A call without a ring asks for nothing.
+    pub(super) fn report_demand(&mut self, context: &mut Context) {
+        let (blocks, now) = (self.blocks_mut(), context.now);
+        if let Some(window) = context.find_window(blocks.request().operation) {
+            window.set_demand(blocks.call(), blocks.create_demand(), now);
+        }
     }
 
     /// Handles the loss or the rejection of the request that `awaited` describes.
@@ -76,7 +82,10 @@ impl Call {
 
     /// Cancels what the call has begun, and returns the outcome in which its unsettled blocks have `reason`.
     pub(super) fn finish(mut self, reason: Reason, context: &mut Context) -> Outcome {
-        let id = self.blocks().call();
+        let (id, now) = (self.blocks().call(), context.now);
+        if let Some(window) = context.find_window(self.blocks().request().operation) {
+            window.remove_call(id, now);
+        }
         context.ring_waiters.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
         self.blocks_mut().assign_owners(&context.view);
         match self {

@@ -1,6 +1,7 @@
 //! The parts of the client that all calls share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use kvfence_core::acceptance::NodeClocks;
 use kvfence_core::message::Request;
@@ -12,7 +13,8 @@ use super::health::{CircuitBreaker, Health};
 use super::pool::{ConnectionPool, Pending};
 use super::ring::{Discovery, RingHistory, View};
 use super::timers::Timers;
-use crate::outcome::Reason;
+use super::window::Window;
+use crate::outcome::{Operation, Reason};
 
 /// A call and the index of one of its runs.
 pub(super) type RunId = (CallId, usize);
@@ -62,9 +64,11 @@ pub(super) struct Context {
     pub(super) clocks: NodeClocks,
     pub(super) pool: ConnectionPool,
     pub(super) health: Health,
+    pub(super) download_window: Window,
+    pub(super) upload_window: Window,
     /// The runs that continue when the ring changes, or its refresh ends.
     pub(super) ring_waiters: BTreeSet<RunId>,
-    /// The stores' runs that wait for room in an upload window of each node, oldest call first.
+    /// The stores' runs that are before their frontiers, and wait for a node's reserved memory to be committed.
     pub(super) upload_waiters: BTreeMap<NodeId, BTreeSet<RunId>>,
     pub(super) actions: VecDeque<Action>,
 }
@@ -80,6 +84,8 @@ impl Context {
             clocks: NodeClocks::default(),
             pool: ConnectionPool::new(settings.clone(), random.random()),
             health: Health::new(&settings),
+            download_window: Window::default(),
+            upload_window: Window::default(),
             ring_waiters: BTreeSet::new(),
             upload_waiters: BTreeMap::new(),
             actions: VecDeque::new(),
@@ -89,6 +95,24 @@ impl Context {
 
     pub(super) fn notify(&mut self, notice: Notice) {
         self.actions.push_back(Action::Notify(notice));
+    }
+
+    /// Returns the window of the calls of a kind. A lookup has no payload.
+    pub(super) fn find_window(&mut self, operation: Operation) -> Option<&mut Window> {
+        match operation {
+            Operation::Restore => Some(&mut self.download_window),
+            Operation::Store => Some(&mut self.upload_window),
+            _ => None,
+        }
+    }
+
+    /// Returns the part of the node's announced `wait` that other clients cause. The reply is for `request_bytes`.
+    pub(super) fn subtract_own_wait(&self, node: NodeId, wait: Duration, request_bytes: usize) -> Duration {
+        if !wait.is_zero() && self.pool.count_download_bytes(node) > request_bytes {
+            wait.saturating_sub(self.download_window.estimate_drain_time())
+        } else {
+            wait
+        }
     }
 
     /// Returns why no request may go to the node.

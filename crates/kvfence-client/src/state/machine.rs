@@ -20,6 +20,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::action::{Action, CallId, CallRequest, ConnectionId, NodeId, Settings};
+use super::blocks::Concurrency;
 use super::call::Call;
 use super::context::{Context, Failure, Recovery};
 use super::health::BreakerAction;
@@ -33,8 +34,6 @@ use crate::outcome::{Reason, Status};
 
 /// The most running calls of one client.
 const MAX_CALL_COUNT: usize = 8192;
-/// How long restores are paced after an unpaced one met its deadline in mid-transfer.
-const PACING_PERIOD: Duration = Duration::from_secs(3);
 /// How long calls are serial after a node has shed a request. Parallel requests would mostly be for blocks behind
 /// the next rejection, and even rejecting them would take all of the nodes' CPU time. A node that sheds reads gets no
 /// reserves for as long, because it sheds those first.
@@ -54,8 +53,6 @@ pub struct State {
     changed_calls: BTreeSet<CallId>,
     /// The calls that continue at the next timeout, so that their decisions do not outlast a deadline.
     deferred_calls: BTreeSet<CallId>,
-    /// Until then, restores start with a small window.
-    paced_until: Timestamp,
     /// Until then, each call asks about one run at a time.
     serial_until: Timestamp,
 }
@@ -76,7 +73,6 @@ impl State {
             last_call_id: 0,
             changed_calls: BTreeSet::new(),
             deferred_calls: BTreeSet::new(),
-            paced_until: Timestamp::ZERO,
             serial_until: Timestamp::ZERO,
         }
     }
@@ -109,6 +105,8 @@ impl State {
             && self.deferred_calls.is_empty()
             && self.context.ring_waiters.is_empty()
             && self.context.upload_waiters.is_empty()
+            && self.context.download_window.is_empty()
+            && self.context.upload_window.is_empty()
             && self.context.pool.is_drained()
     }
 
@@ -225,6 +223,8 @@ impl State {
         while !self.is_closed {
             if let Some(event) = self.context.discovery.poll_event() {
                 self.apply_discovery_event(event);
+            } else if let Some((id, block_count)) = self.poll_grant() {
+                self.grant_blocks(id, block_count);
             } else if let Some(id) = self.changed_calls.pop_first() {
                 self.advance_call(id);
             } else if let Some(node) = self.context.pool.pop_writable_node() {
@@ -236,6 +236,20 @@ impl State {
             }
         }
         result
+    }
+
+    fn poll_grant(&mut self) -> Option<(CallId, usize)> {
+        let Context { now, download_window, upload_window, .. } = &mut self.context;
+        download_window.poll_grant(*now).or_else(|| upload_window.poll_grant(*now))
+    }
+
+    fn grant_blocks(&mut self, id: CallId, block_count: usize) {
+        let call = self.calls.get_mut(&id).expect("a window has only running calls");
+        call.blocks_mut().advance_frontier(block_count, self.context.now);
+        call.report_demand(&mut self.context);
+        if !self.deferred_calls.contains(&id) {
+            self.changed_calls.insert(id);
+        }
     }
 
     fn handle_timer(&mut self, timer: Timer) {
@@ -298,23 +312,38 @@ impl State {
 
     /// Splits the call's blocks into the runs of the current ring.
     fn start_call(&mut self, id: CallId, request: CallRequest) {
-        self.calls.insert(id, Call::new(id, request, self.context.now < self.paced_until, &self.context));
+        let mut call = Call::new(id, request, &self.context);
+        if call.blocks().run_layout().is_some()
+            && let Some(window) = self.context.find_window(call.blocks().request().operation)
+        {
+            window.add_call(id, call.blocks().create_transfer());
+            call.report_demand(&mut self.context);
+        }
+        self.calls.insert(id, call);
         self.changed_calls.insert(id);
     }
 
     fn advance_call(&mut self, id: CallId) {
         let (Some(call), context) = (self.calls.get_mut(&id), &mut self.context) else { return };
-        // A call that allows holes would wait out the stall timeout of one node after another.
-        let is_serial = context.now < self.serial_until
-            || context.health.is_overloaded(context.now) && !call.blocks().request().allow_holes;
-        if call.advance(is_serial, context) {
-            self.finish_call(id, Reason::BehindHole);
-        } else if call.blocks().has_changed_runs() {
+        // Without a rejection, the delays may come from a queue on the client's own link, and a round trip for each
+        // run would take too long. A call that allows holes would wait out the stall timeout of one node after another.
+        let concurrency = if context.now < self.serial_until {
+            Concurrency::Serial
+        } else if context.health.is_overloaded(context.now) && !call.blocks().request().allow_holes {
+            Concurrency::Doubling
+        } else {
+            Concurrency::Parallel
+        };
+        if call.advance(concurrency, context) {
+            return self.finish_call(id, Reason::BehindHole);
+        }
+        call.report_demand(context);
+        if call.blocks().has_changed_runs() {
             self.deferred_calls.insert(id);
         }
     }
 
-    /// Reserves the node's waiting runs as far as its upload windows have room. If it has failed, they choose again.
+    /// Reserves the node's waiting runs as far as its connections have room. If it has failed, they choose again.
     fn send_reserves(&mut self, node: NodeId) {
         let Some(mut runs) = self.context.upload_waiters.remove(&node) else { return };
         while let Some(&(id, run_index)) = runs.first() {
@@ -334,12 +363,6 @@ impl State {
         let Some(call) = self.calls.remove(&id) else { return };
         self.changed_calls.remove(&id);
         self.deferred_calls.remove(&id);
-        // Pacing adds round trips and so can cause a timeout itself. Only an unpaced restore renews it.
-        if reason == Reason::Deadline
-            && matches!(&call, Call::Restore(restore) if restore.has_unpaced_transfers())
-        {
-            self.paced_until = self.context.now + PACING_PERIOD;
-        }
         let request = call.blocks().request().clone();
         let outcome = call.finish(reason, &mut self.context);
         if let Some(purpose) = request.get_purpose()

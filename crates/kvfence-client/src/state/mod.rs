@@ -12,7 +12,8 @@
 //! | `ring` | Which ring is current, which members may hold a block, and which ring existed at a past time |
 //! | `pool` | Which connection carries a request, when it is silent, and when it is replaced |
 //! | `health` | Whether calls avoid a node, and when it is pinged. That never changes a block's candidates. |
-//! | `restore` | Whom a restore or lookup asks, where its prefix ends, and its window |
+//! | `window`, `link_rate` | Which blocks of which calls may use the client's link |
+//! | `restore` | Whom a restore or lookup asks, and where its prefix ends |
 //! | `store` | Where a store reserves, and whether and with which age it commits |
 //!
 //! `answers` has the final check of every hit, commit and lookup result.
@@ -24,6 +25,7 @@ mod blocks;
 mod call;
 mod context;
 mod health;
+mod link_rate;
 mod machine;
 mod pool;
 mod reports;
@@ -31,6 +33,7 @@ mod restore;
 mod ring;
 mod store;
 mod timers;
+mod window;
 
 pub use action::{Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, Settings, TICK};
 pub use balance::CacheWeight;

@@ -238,29 +238,13 @@ fn get_behind_the_same_calls_other_gets_may_wait_until_the_deadline() {
             |request| matches!(request, Request::Get { max_wait, .. } if *max_wait < LONG_TIMEOUT),
         )
     };
-    // More blocks than one request can name.
-    assert_eq!((restore_blocks(&client, 600).prefix_blocks, count_limited_gets()), (600, 0));
     assert_eq!((restore_blocks(&client, 8).prefix_blocks, count_limited_gets()), (8, 1));
-}
-
-#[test]
-fn restore_after_a_missed_deadline_starts_with_a_small_window() {
-    let node = MockNode::start(|request| match request {
-        Request::Get { batch, .. } => vec![create_admission(batch)],
-        request => serve_hits(request),
+    // These are more blocks than one request can name. The window may split them further, at any block.
+    wait_until(|| {
+        let earlier_count = count_limited_gets();
+        assert_eq!(restore_blocks(&client, 600).prefix_blocks, 600);
+        count_limited_gets() == earlier_count
     });
-    let client = node.connect();
-    let count_gets = |key_count| {
-        node.count_requests(
-            |request| matches!(request, Request::Get { batch, .. } if batch.keys.len() == key_count),
-        )
-    };
-    for key_count in [100, 4] {
-        client.restore(&create_keys(100), &mut vec![0; 100 * BLOCK_BYTES], Duration::from_secs(1)).unwrap();
-        wait_until(|| count_gets(key_count) == 1);
-    }
-    wait_until(|| node.count_requests(|request| matches!(request, Request::Cancel { .. })) == 2);
-    assert_eq!(node.count_requests(|request| matches!(request, Request::Get { .. })), 2);
 }
 
 #[test]

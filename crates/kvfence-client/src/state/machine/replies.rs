@@ -73,6 +73,7 @@ impl State {
                 return None;
             };
             let sent_at = *sent_at;
+            state.context.download_window.rate.record_block(get.block_bytes, now.duration_since(sent_at));
             let evidence = state.create_evidence(node, sent_at, grant);
             let (call, index) = state.context.pool.get_table(id).take_block(request_id, position)?;
             state.update_restore(call, |restore, context| {
@@ -124,12 +125,15 @@ impl State {
             return Ok(());
         };
         let origin = Origin { connection: id, responder, sent_at: request.sent_at };
+        let (request_bytes, _) = request.pending.count_load_bytes();
         if !request.pending.is_answered_by(&reply) {
             return Err(UnexpectedReply);
         }
-        if let Reply::Probed { wait, .. } | Reply::Admitted { wait, .. } = reply {
+        if let Reply::Probed { wait, .. } | Reply::Admitted { wait, .. } = &mut reply {
             let round_trip = self.record_round_trip(origin);
-            self.context.health.record_reply(node, round_trip, wait, &mut self.context.timers, now);
+            self.context.download_window.rate.record_round_trip(round_trip);
+            self.context.health.record_reply(node, round_trip, *wait, &mut self.context.timers, now);
+            *wait = self.context.subtract_own_wait(node, *wait, request_bytes);
         }
         if let Reply::Probed { demand_bytes, commits, .. } = &mut reply {
             let demand = *demand_bytes as f64 / f64::from(self.context.view.get_member(node).weight.max(1));
@@ -184,7 +188,8 @@ impl State {
         for (position, _) in admissions.iter().enumerate().filter(|entry| *entry.1 != Admission::Queued) {
             self.context.pool.get_table(id).take_block(request_id, position);
         }
-        self.update_restore(call, |restore, _| {
+        self.update_restore(call, |restore, context| {
+            restore.blocks_mut().record_node_delay(wait + context.pool.get_min_round_trip(responder.node));
             for (index, &admission) in indexes.into_iter().zip(admissions) {
                 index.into_iter().for_each(|index| restore.handle_admission(index, admission, responder));
             }
@@ -243,7 +248,8 @@ impl State {
                 Pending::Reserve(reserve),
                 Reply::Reserved { grant, accepted_count, outcomes, last_purge, has_max_age },
             ) => {
-                self.context.pool.record_round_trip(connection, sent_at, self.context.now);
+                let round_trip = self.context.pool.record_round_trip(connection, sent_at, self.context.now);
+                self.context.upload_window.rate.record_round_trip(round_trip);
                 let (evidence, accepted_count) =
                     (self.create_evidence(responder.node, sent_at, grant), accepted_count as usize);
                 let reserved = Reserved { evidence, accepted_count, outcomes, last_purge, has_max_age };
@@ -254,7 +260,7 @@ impl State {
             (Pending::Ages { call, indexes }, Reply::Ages(ages)) => {
                 self.update_store(call, |store, _| store.handle_ages(&indexes, &ages, sent_at, responder));
             }
-            (Pending::Commit { call, index }, Reply::Committed { grant, outcome }) => {
+            (Pending::Commit { call, index, reserved_at }, Reply::Committed { grant, outcome }) => {
                 let answer = Answer::Result(match outcome {
                     CommitOutcome::Committed => Reason::Ok,
                     CommitOutcome::AlreadyPresent => Reason::AlreadyPresent,
@@ -262,6 +268,8 @@ impl State {
                 });
                 let evidence = self.create_evidence(responder.node, sent_at, grant);
                 self.update_call(call, |call, context| {
+                    let elapsed = context.now.duration_since(reserved_at);
+                    context.upload_window.rate.record_block(call.blocks().block_bytes(), elapsed);
                     call.apply_decision(
                         index,
                         check_answer(call.blocks(), index, answer, &evidence, context),
@@ -349,7 +357,7 @@ impl State {
             }
             _ => false,
         };
-        if let Pending::Commit { call, index } = *pending {
+        if let Pending::Commit { call, index, .. } = *pending {
             // Only the rejection of the commit itself proves that nothing was committed.
             self.update_store(call, |store, _| store.apply_decision(index, Decision::Accepted(reason)));
         } else {

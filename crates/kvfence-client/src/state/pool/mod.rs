@@ -230,6 +230,11 @@ impl ConnectionPool {
         self.iter_tables(node).any(|table| table.upload_bytes() > 0 || table.has_request(is_commit))
     }
 
+    /// Returns the payload that gets expect from the node.
+    pub(super) fn count_download_bytes(&self, node: NodeId) -> usize {
+        self.iter_tables(node).map(RequestTable::download_bytes).sum()
+    }
+
     /// Whether the node has all its connections, and each expects payload.
     pub(super) fn are_all_receiving(&self, node: NodeId) -> bool {
         self.nodes[&node].connections.len() >= self.get_connection_limit()

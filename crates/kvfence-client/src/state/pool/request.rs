@@ -51,6 +51,7 @@ pub(in crate::state) enum Pending {
     Commit {
         call: CallId,
         index: usize,
+        reserved_at: Timestamp,
     },
     Ages {
         call: CallId,
@@ -102,7 +103,7 @@ impl Pending {
             Self::Renewal { call, index, .. } => (call, RequestKind::Renewal, vec![*index]),
             Self::Reserve(reserve) => (&reserve.call, RequestKind::Reserve, reserve.indexes.clone()),
             Self::Ages { call, indexes } => (call, RequestKind::Ages, indexes.clone()),
-            Self::Commit { call, index } => (call, RequestKind::Commit, vec![*index]),
+            Self::Commit { call, index, .. } => (call, RequestKind::Commit, vec![*index]),
             Self::Recheck { .. } | Self::Ping | Self::RingVersion | Self::LinkRate | Self::Ring { .. } => {
                 return None;
             }

@@ -1,4 +1,4 @@
-//! Gets located blocks from their nodes, in chain order and within the call's window.
+//! Gets located blocks from their nodes, in chain order and up to the call's frontier.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,13 +22,6 @@ const WAIT_DIVISOR: u32 = 4;
 const START_SHARE: f64 = 0.29;
 /// A node counts as idle if its last wait was at most the timeout divided by this.
 const IDLE_WAIT_DIVISOR: u32 = 32;
-/// The window of an unpaced restore. It covers a usual prompt, so that its waits at the nodes overlap.
-const WINDOW_BYTES: usize = 512 << 20;
-const MAX_WINDOW_BLOCKS: usize = 4096;
-/// A paced restore starts with this many blocks, and then requests what it can expect, at its rate so far, within
-/// this share of its remaining time. At its deadline, few blocks have then arrived behind a gap.
-const PACED_WINDOW_BLOCKS: usize = 4;
-const PACED_WINDOW_SHARE: f64 = 0.25;
 /// A get is split over a further connection for each this many bytes.
 const MIN_PART_BYTES: usize = 1 << 20;
 /// The same while every connection to the node is receiving, so that more parts bring no more threads to work.
@@ -62,8 +55,8 @@ pub(super) fn is_get_overdue(get: &Get, sent_at: Timestamp, blocks: &Blocks, now
     let (Some((wait, _)), Some(&index)) = (get.admission, get.indexes.iter().flatten().next()) else {
         return false;
     };
-    // A get that the window has held back gets the full time, unless the node is clearly busy.
-    let start = if is_idle(wait, blocks) { sent_at } else { blocks.request().started_at };
+    // The wait for the window never counts. That for earlier blocks' locations does if the node is clearly busy.
+    let start = if is_idle(wait, blocks) { sent_at } else { sent_at.min(blocks.granted_at()) };
     !wait.is_zero()
         && now >= start + blocks.request().timeout.mul_f64(START_SHARE)
         && !blocks.has_block_from(blocks.get_node(index))
@@ -76,49 +69,24 @@ struct SentGet {
     request_id: u64,
 }
 
+#[derive(Default)]
 pub(super) struct Fetcher {
-    /// Whether the window starts small.
-    is_paced: bool,
     /// By index, the wait that the node of a located block has announced.
     waits: Vec<Duration>,
     gets: Vec<SentGet>,
-    fetched_count: usize,
 }
 
 impl Fetcher {
-    pub(super) fn new(is_paced: bool) -> Self {
-        Self { is_paced, waits: Vec::new(), gets: Vec::new(), fetched_count: 0 }
-    }
-
-    pub(super) fn is_paced(&self) -> bool {
-        self.is_paced
-    }
-
     pub(super) fn record_wait(&mut self, index: usize, wait: Duration) {
         self.waits.resize(self.waits.len().max(index + 1), Duration::ZERO);
         self.waits[index] = wait;
-    }
-
-    pub(super) fn count_fetched_block(&mut self) {
-        self.fetched_count += 1;
     }
 
     pub(super) fn remove_get(&mut self, id: (ConnectionId, u64)) {
         self.gets.retain(|get| (get.connection, get.request_id) != id);
     }
 
-    pub(super) fn compute_window_blocks(&self, blocks: &Blocks, now: Timestamp) -> usize {
-        let limit = (WINDOW_BYTES / blocks.block_bytes()).min(MAX_WINDOW_BLOCKS);
-        if !self.is_paced {
-            return limit;
-        }
-        let elapsed = now.duration_since(blocks.request().started_at);
-        let horizon = blocks.deadline().duration_since(now).mul_f64(PACED_WINDOW_SHARE);
-        ((self.fetched_count as f64 * horizon.div_duration_f64(elapsed)) as usize)
-            .clamp(PACED_WINDOW_BLOCKS, limit)
-    }
-
-    /// Requests the located blocks that fit the window, and cancels the gets that are behind a hole.
+    /// Requests the located blocks before the frontier, and cancels the gets that are behind a hole.
     pub(super) fn fetch_blocks(
         &mut self,
         blocks: &mut ReadBlocks,
@@ -128,21 +96,13 @@ impl Fetcher {
         for get in self.gets.extract_if(.., |get| !blocks.is_needed(get.first_index)) {
             context.pool.cancel_get(get.connection, get.request_id);
         }
-        let window_blocks = self.compute_window_blocks(blocks, context.now);
         let end = if blocks.stops_at_hole() { blocks.count_located_blocks() } else { blocks.len() };
-        // Refilling only a half-empty window keeps the gets large. The first gap never waits for the window,
-        // which blocks behind a hole may occupy.
-        let first_gap = blocks.count_settled_blocks();
-        if blocks.fetching_count() > window_blocks / 2 && blocks.find_first_located() != Some(first_gap) {
-            return;
-        }
         let remaining_time = blocks.deadline().duration_since(context.now);
         let max_wait = (blocks.request().timeout / WAIT_DIVISOR).min(remaining_time);
         let mut gets = Groups::default();
         while let Some(index) = blocks.find_first_located()
-            && index < end
+            && index < end.min(blocks.frontier())
             && blocks.is_needed(index)
-            && (blocks.fetching_count() < window_blocks || index == first_gap)
         {
             match context.find_failure(blocks.get_node(index)) {
                 Some(Reason::QueueFull) => blocks.settle(index, Reason::QueueFull),
@@ -186,10 +146,10 @@ impl Fetcher {
             if context.pool.are_all_receiving(node) { MIN_BUSY_PART_BYTES } else { MIN_PART_BYTES };
         let part_count = (indexes.len() * block_bytes / part_bytes).clamp(1, indexes.len());
         let connections = context.pool.choose_connections(node, part_count, now);
-        // The node cannot tell that a get waits for the same call's other gets, which is no overload.
+        // The node cannot tell that a get waits for the client's other gets, which is no overload.
         let is_only_get = connections.len() == 1
             && indexes.len() <= MAX_REQUEST_BLOCKS
-            && self.gets.iter().all(|get| blocks.get_node(get.first_index) != node);
+            && context.pool.count_download_bytes(node) == 0;
         let max_wait = if is_only_get { timeout.mul_f64(START_SHARE) } else { timeout };
         let (cache_weight, epoch) = (context.health.get_cache_weight(node), context.pool.get_epoch(node));
         let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();

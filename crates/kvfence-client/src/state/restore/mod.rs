@@ -3,8 +3,8 @@
 //! The prefix ends at the first hole, or at the first block whose node announces too long a wait. The blocks before
 //! it come from the host cache or from their nodes, while the search for the later ones continues.
 //!
-//! While the targets are idle, gets stand in for the probes of the blocks that the host cache has no copy of. Each
-//! block on its first target then takes one round trip.
+//! While the targets are idle, gets stand in for the probes of the runs before the frontier, as far as the host cache
+//! has no copy. Each block on its first target then takes one round trip.
 
 mod fetcher;
 mod locator;
@@ -36,11 +36,9 @@ pub(super) struct Restore {
 }
 
 impl Restore {
-    pub(super) fn new(blocks: Blocks, is_paced: bool, now: Timestamp) -> Self {
-        let fetcher = Fetcher::new(is_paced && blocks.stops_at_hole());
-        let skips_probes = blocks.request().operation == Operation::Restore
-            && blocks.len() <= fetcher.compute_window_blocks(&blocks, now);
-        Self { blocks: ReadBlocks::new(blocks), locator: Locator::default(), fetcher, skips_probes }
+    pub(super) fn new(blocks: Blocks) -> Self {
+        let (locator, fetcher) = Default::default();
+        Self { blocks: ReadBlocks::new(blocks), locator, fetcher, skips_probes: true }
     }
 
     pub(super) fn blocks(&self) -> &Blocks {
@@ -49,11 +47,6 @@ impl Restore {
 
     pub(super) fn blocks_mut(&mut self) -> &mut Blocks {
         &mut self.blocks
-    }
-
-    /// Whether the call is unpaced and has blocks in transfer.
-    pub(super) fn has_unpaced_transfers(&self) -> bool {
-        self.blocks.fetching_count() > 0 && !self.fetcher.is_paced()
     }
 
     /// Sends the requests that have become possible.
@@ -100,7 +93,7 @@ impl Restore {
         }
         let (mut gets, mut checks) = (Groups::default(), Vec::new());
         for (node, indexes) in target_queries {
-            if !self.skips_probes {
+            if !self.skips_probes || indexes[indexes.len() - 1] >= self.blocks.frontier() {
                 self.add_probe(node, &indexes, &mut probes);
             } else if context.settings.has_host_cache {
                 checks.extend(indexes.into_iter().map(|index| (index, context.pool.get_epoch(node))));
@@ -185,6 +178,7 @@ impl Restore {
         evidence: LeaseEvidence,
         context: &mut Context,
     ) {
+        self.blocks.record_node_delay(wait + context.pool.get_min_round_trip(responder.node));
         let mut searched_blocks = Vec::new();
         for (index, commit, wait) in answers {
             self.locator.record_probe_end(index, responder.node, &mut self.blocks);
@@ -272,7 +266,6 @@ impl Restore {
         evidence: &LeaseEvidence,
         context: &mut Context,
     ) -> bool {
-        self.fetcher.count_fetched_block();
         self.check_answer(index, Answer::Block(Box::new(block)), evidence, context)
     }
 

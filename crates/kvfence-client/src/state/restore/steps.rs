@@ -29,7 +29,6 @@ pub(super) struct ReadBlocks {
     steps: Vec<ReadStep>,
     /// The blocks in [`ReadStep::Located`].
     located_indexes: BTreeSet<usize>,
-    fetching_count: usize,
 }
 
 impl Deref for ReadBlocks {
@@ -49,11 +48,7 @@ impl DerefMut for ReadBlocks {
 impl ReadBlocks {
     pub(super) fn new(blocks: Blocks) -> Self {
         let steps = vec![ReadStep::Unlocated; blocks.len()];
-        Self { blocks, steps, located_indexes: BTreeSet::new(), fetching_count: 0 }
-    }
-
-    pub(super) fn fetching_count(&self) -> usize {
-        self.fetching_count
+        Self { blocks, steps, located_indexes: BTreeSet::new() }
     }
 
     pub(super) fn find_first_located(&self) -> Option<usize> {
@@ -74,7 +69,6 @@ impl ReadBlocks {
         match self.steps[index] {
             ReadStep::Settled => return,
             ReadStep::Located => _ = self.located_indexes.remove(&index),
-            ReadStep::Fetching => self.fetching_count -= 1,
             _ => {}
         }
         self.steps[index] = step;
@@ -82,7 +76,7 @@ impl ReadBlocks {
             // The block was unlocated, and its run now waits.
             ReadStep::Requested => return,
             ReadStep::Located => _ = self.located_indexes.insert(index),
-            ReadStep::Fetching => self.fetching_count += 1,
+            ReadStep::Copying => self.blocks.release_block(index),
             _ => {}
         }
         self.blocks.set_located(index, !matches!(step, ReadStep::Unlocated | ReadStep::Searching));

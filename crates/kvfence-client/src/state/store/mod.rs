@@ -156,6 +156,7 @@ impl Store {
         context: &mut Context,
     ) {
         let blocks = &mut self.blocks;
+        blocks.record_node_delay(context.pool.get_min_round_trip(responder.node));
         let refusal = find_purge_refusal(blocks.request(), last_purge, &evidence.expected_epoch, context);
         if outcomes.len() < reserve.indexes.len() {
             self.reserver.split_run(reserve, accepted_count, has_max_age, blocks);
@@ -224,7 +225,12 @@ impl Store {
             let age =
                 age_at_start.saturating_add(reserved_at.duration_since(self.blocks.request().started_at));
             let request = Request::Commit { reservation, checksum, age };
-            context.pool.send_request(connection, request, Pending::Commit { call, index }, context.now);
+            context.pool.send_request(
+                connection,
+                request,
+                Pending::Commit { call, index, reserved_at },
+                context.now,
+            );
         }
     }
 

@@ -167,7 +167,7 @@ impl Reserver {
             blocks.set_node(index, node, &context.view);
             failure.into_iter().for_each(|reason| self.fail_block(index, reason, blocks));
         }
-        if failure.is_none() {
+        if failure.is_none() && first < blocks.frontier() {
             context.upload_waiters.entry(node).or_default().insert(run);
             context.pool.mark_writable(node);
         }
@@ -230,8 +230,11 @@ impl Reserver {
             return blocks.mark_run_changed(run_index);
         }
         let charge = blocks.block_bytes().max(MIN_BLOCK_CHARGE);
-        let end =
-            blocks.get_run(run_index).end.min(first + (room_bytes / charge).clamp(1, MAX_REQUEST_BLOCKS / 2));
+        let end = blocks.get_run(run_index).end.min(blocks.frontier());
+        let end = end.min(first + (room_bytes / charge).clamp(1, MAX_REQUEST_BLOCKS / 2));
+        if first >= end {
+            return;
+        }
         let indexes =
             Vec::from_iter((first..end).take_while(|&index| blocks.get_step(index) == WriteStep::Unreserved));
         // The keys from the anchor on let the node find where the run has split before.

@@ -1,0 +1,140 @@
+//! Measures the rate at which one direction of the client's link delivers payload.
+//!
+//! A *round* lasts until the payload that was in flight at its start has left the window. What a round delivers
+//! is a lower bound of the rate. Only a round with a queue also gives an upper bound, so small calls lower nothing.
+
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+/// The time that payload should wait for the link. It outlasts a thread's wait for a core, and delays little.
+pub(super) const QUEUE_TIME: Duration = Duration::from_millis(50);
+/// The rate before the first round, which can multiply it by [`QUEUE_TIME`] over [`MIN_SAMPLE_TIME`].
+const INITIAL_BYTES_PER_SECOND: f64 = 10e6;
+const MIN_BYTES_PER_SECOND: f64 = 1e3;
+/// A traffic shaper lets an idle link send about this much at once.
+const MIN_SAMPLE_TIME: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+struct Round {
+    started_at: Timestamp,
+    /// The duration and the delivered bytes of the round before, unless that has left nothing in flight. A block counts
+    /// when it is complete, so a single round could be credited with any number of bytes from before its start.
+    previous: Option<(Duration, usize)>,
+    initial_bytes: usize,
+    max_in_flight_bytes: usize,
+    /// The bytes that have left the window, and those of them that were transferred.
+    released_bytes: usize,
+    delivered_bytes: usize,
+    node_delay: Duration,
+}
+
+pub(super) struct LinkRate {
+    bytes_per_second: f64,
+    /// The highest rate of a single block.
+    stream_bytes_per_second: Option<f64>,
+    /// The shortest one since the window was last empty, which has none of the window's own queue.
+    round_trip: Duration,
+    is_round_trip_outdated: bool,
+    round: Round,
+}
+
+impl Default for LinkRate {
+    fn default() -> Self {
+        Self {
+            bytes_per_second: INITIAL_BYTES_PER_SECOND,
+            stream_bytes_per_second: None,
+            round_trip: Duration::ZERO,
+            is_round_trip_outdated: true,
+            round: Round::default(),
+        }
+    }
+}
+
+fn compute_rate(byte_count: usize, time: Duration) -> f64 {
+    byte_count as f64 / time.max(MIN_SAMPLE_TIME).as_secs_f64()
+}
+
+impl LinkRate {
+    pub(super) fn bytes_per_second(&self) -> f64 {
+        self.bytes_per_second
+    }
+
+    pub(super) fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Returns how many nodes must transfer at once to reach the rate, or 0 before the first block.
+    pub(super) fn count_needed_streams(&self) -> f64 {
+        self.stream_bytes_per_second.map_or(0.0, |rate| (self.bytes_per_second / rate).max(1.0))
+    }
+
+    /// Records the round trip of a request that a node answers at once.
+    pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
+        if std::mem::take(&mut self.is_round_trip_outdated) || round_trip < self.round_trip {
+            self.round_trip = round_trip;
+        }
+    }
+
+    /// Records that a block was transferred within `elapsed`, which includes a round trip.
+    pub(super) fn record_block(&mut self, byte_count: usize, elapsed: Duration) {
+        self.round.delivered_bytes += byte_count;
+        let rate = byte_count as f64 / elapsed.saturating_sub(self.round_trip).as_secs_f64();
+        self.stream_bytes_per_second = Some(self.stream_bytes_per_second.unwrap_or(0.0).max(rate));
+    }
+
+    /// Records a change of the bytes in flight by a call whose nodes add `node_delay` to a transfer.
+    pub(super) fn record_in_flight(
+        &mut self,
+        previous_bytes: usize,
+        byte_count: usize,
+        node_delay: Duration,
+        now: Timestamp,
+    ) {
+        if previous_bytes == 0 {
+            self.is_round_trip_outdated |= byte_count > 0;
+            return self.start_round(byte_count, None, node_delay, now);
+        }
+        let round = &mut self.round;
+        round.released_bytes += previous_bytes.saturating_sub(byte_count);
+        round.max_in_flight_bytes = round.max_in_flight_bytes.max(byte_count);
+        round.node_delay = round.node_delay.max(node_delay);
+        let elapsed = now.duration_since(round.started_at);
+        if elapsed.is_zero() {
+            round.initial_bytes = round.initial_bytes.max(byte_count);
+        }
+        // This does not wait for the round's end, which is late if the link has become much slower.
+        let queue_time = elapsed.saturating_sub(self.round_trip + round.node_delay);
+        if queue_time > QUEUE_TIME {
+            let max_rate = compute_rate(round.max_in_flight_bytes.max(round.released_bytes), queue_time);
+            self.bytes_per_second = self.bytes_per_second.min(max_rate).max(MIN_BYTES_PER_SECOND);
+        }
+        if round.released_bytes >= round.initial_bytes || byte_count == 0 {
+            // An idle link stays idle for a round trip.
+            let time =
+                if round.previous.is_some() { elapsed } else { elapsed.saturating_sub(self.round_trip) };
+            let (previous_time, previous_bytes) = round.previous.unwrap_or_default();
+            let min_rate = compute_rate(previous_bytes + round.delivered_bytes, previous_time + time);
+            self.bytes_per_second = self.bytes_per_second.max(min_rate);
+            let previous = (time, round.delivered_bytes);
+            self.start_round(byte_count, Some(previous), node_delay, now);
+        }
+    }
+
+    fn start_round(
+        &mut self,
+        byte_count: usize,
+        previous: Option<(Duration, usize)>,
+        node_delay: Duration,
+        now: Timestamp,
+    ) {
+        self.round = Round {
+            started_at: now,
+            previous,
+            initial_bytes: byte_count,
+            max_in_flight_bytes: byte_count,
+            node_delay,
+            ..Round::default()
+        };
+    }
+}

@@ -1,0 +1,197 @@
+//! Decides which blocks may use one direction of the client's link. `journal/chain-order.md` has the reasons.
+//!
+//! Each call has a *frontier*: only the blocks before it may be transferred. The window advances the frontiers in
+//! the order of the calls, until the blocks in flight take a short time at the measured rate. That time shrinks
+//! towards a call's deadline, so that few of its bytes have then arrived behind a gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+use super::action::{CallId, NodeId};
+use super::link_rate::{LinkRate, QUEUE_TIME};
+
+/// The least payload in flight.
+const MIN_WINDOW_BYTES: f64 = (256 << 10) as f64;
+/// The payload in flight takes at most this share of a call's remaining time, so the rate may fall to this share.
+const REMAINING_TIME_SHARE: f64 = 1.0 / 3.0;
+/// The window covers this many round trips beside the node's delay. A store takes two, and the rest lets the rate grow.
+const ROUND_TRIP_COUNT: f64 = 2.0;
+/// A frontier advances by at least this share of the window, which keeps the requests large.
+const MIN_GRANT_SHARE: f64 = 0.25;
+/// The calls that wait for one node take at most this share of the window from the others, because it may be slow.
+const NODE_SHARE: f64 = 0.5;
+/// A call is ranked as if its timeout were at most this many times its transfer time, so a small one goes first.
+const RANK_FACTOR: f64 = 4.0;
+/// Bounds the work of one event. Later calls advance once earlier ones have ended.
+const MAX_SCANNED_CALL_COUNT: usize = 256;
+
+/// The constant properties of a call.
+pub(super) struct Transfer {
+    /// Identifies the whole chain, and the call's slice of it.
+    pub(super) chain_hash: u64,
+    pub(super) positions: Range<usize>,
+    pub(super) block_bytes: usize,
+    pub(super) started_at: Timestamp,
+    pub(super) timeout: Duration,
+}
+
+/// What a call has in flight and asks for. The counts are of blocks.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    pub(super) in_flight_count: usize,
+    pub(super) waiting_count: usize,
+    /// The blocks that needed no transfer since the last one that did.
+    pub(super) skipped_count: usize,
+    /// The length of the run at the frontier.
+    pub(super) run_length: usize,
+    /// The node of the first unsettled block.
+    pub(super) node: Option<NodeId>,
+    /// The longest time that one of its nodes adds to a transfer, for its distance and its other clients.
+    pub(super) node_delay: Duration,
+}
+
+/// Calls are served in this order.
+type Rank = (Timestamp, CallId);
+
+struct Entry {
+    transfer: Transfer,
+    /// The first of the calls whose slices this one continues, as those of a slot ring do.
+    first_call: CallId,
+    demand: Demand,
+}
+
+impl Entry {
+    fn count_in_flight_bytes(&self) -> usize {
+        self.demand.in_flight_count * self.transfer.block_bytes
+    }
+}
+
+/// The calls that wait for the same node.
+#[derive(Default)]
+struct Group {
+    in_flight_bytes: f64,
+    has_waiting_call: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Window {
+    pub(super) rate: LinkRate,
+    entries: BTreeMap<Rank, Entry>,
+    ranks: BTreeMap<CallId, Rank>,
+    /// By chain and end position, the call that a following slice must not overtake.
+    slice_ends: BTreeMap<(u64, usize), Rank>,
+    waiting_calls: BTreeSet<Rank>,
+    /// The sum over all entries.
+    in_flight_bytes: usize,
+    /// Whether a demand has changed since [`Self::poll_grant`] last found nothing.
+    is_changed: bool,
+}
+
+impl Window {
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.slice_ends.is_empty() && self.in_flight_bytes == 0
+    }
+
+    /// Returns the time that the link needs for the payload in flight.
+    pub(super) fn estimate_drain_time(&self) -> Duration {
+        Duration::from_secs_f64(self.in_flight_bytes as f64 / self.rate.bytes_per_second())
+    }
+
+    pub(super) fn add_call(&mut self, call: CallId, transfer: Transfer) {
+        let seconds = (transfer.positions.len() * transfer.block_bytes) as f64 / self.rate.bytes_per_second();
+        let due_at =
+            transfer.started_at + transfer.timeout.min(Duration::from_secs_f64(RANK_FACTOR * seconds));
+        let predecessor = self.slice_ends.get(&(transfer.chain_hash, transfer.positions.start));
+        let rank = (predecessor.map_or(due_at, |rank| rank.0.max(due_at)), call);
+        let first_call = predecessor.map_or(call, |rank| self.entries[rank].first_call);
+        self.slice_ends.insert((transfer.chain_hash, transfer.positions.end), rank);
+        self.ranks.insert(call, rank);
+        self.entries.insert(rank, Entry { transfer, first_call, demand: Demand::default() });
+    }
+
+    pub(super) fn remove_call(&mut self, call: CallId, now: Timestamp) {
+        self.set_demand(call, Demand::default(), now);
+        let Some(rank) = self.ranks.remove(&call) else { return };
+        let transfer = self.entries.remove(&rank).expect("a rank has an entry").transfer;
+        let end = (transfer.chain_hash, transfer.positions.end);
+        if self.slice_ends.get(&end) == Some(&rank) {
+            self.slice_ends.remove(&end);
+        }
+    }
+
+    /// Replaces the demand of `call`, if it was added.
+    pub(super) fn set_demand(&mut self, call: CallId, demand: Demand, now: Timestamp) {
+        let Some(&rank) = self.ranks.get(&call) else { return };
+        let entry = self.entries.get_mut(&rank).expect("a rank has an entry");
+        let previous_bytes = self.in_flight_bytes;
+        self.in_flight_bytes -= entry.count_in_flight_bytes();
+        entry.demand = demand;
+        self.in_flight_bytes += entry.count_in_flight_bytes();
+        self.rate.record_in_flight(previous_bytes, self.in_flight_bytes, demand.node_delay, now);
+        if demand.waiting_count > 0 {
+            self.waiting_calls.insert(rank);
+        } else {
+            self.waiting_calls.remove(&rank);
+        }
+        self.is_changed = true;
+    }
+
+    /// Returns a call and the number of blocks by which its frontier advances. Set its demand before the next poll.
+    pub(super) fn poll_grant(&mut self, now: Timestamp) -> Option<(CallId, usize)> {
+        let rank = self.waiting_calls.first().filter(|_| self.is_changed)?;
+        let entry = &self.entries[rank];
+        let total_bytes = self.in_flight_bytes + entry.demand.waiting_count * entry.transfer.block_bytes;
+        let grant = if total_bytes as f64 <= self.compute_limit(entry, now) {
+            Some((rank.1, entry.demand.waiting_count))
+        } else {
+            self.find_grant(now)
+        };
+        self.is_changed = grant.is_some();
+        grant
+    }
+
+    /// Returns the first call that has room behind the calls before it. Later ones do not count, so none delays it.
+    fn find_grant(&self, now: Timestamp) -> Option<(CallId, usize)> {
+        let (mut groups, mut chain_nodes) = (BTreeMap::<_, Group>::new(), BTreeMap::new());
+        for (rank, entry) in self.entries.iter().take(MAX_SCANNED_CALL_COUNT) {
+            let node = *chain_nodes.entry(entry.first_call).or_insert(entry.demand.node);
+            let group = groups.entry(node).or_default();
+            group.in_flight_bytes += entry.count_in_flight_bytes() as f64;
+            if entry.demand.waiting_count == 0 || std::mem::replace(&mut group.has_waiting_call, true) {
+                continue;
+            }
+            let (limit, block_bytes) = (self.compute_limit(entry, now), entry.transfer.block_bytes as f64);
+            let get_cap = |other| if other == node { f64::INFINITY } else { limit * NODE_SHARE };
+            let used_bytes: f64 =
+                groups.iter().map(|(&other, group)| group.in_flight_bytes.min(get_cap(other))).sum();
+            let (room, waiting_count) = (limit - used_bytes, entry.demand.waiting_count);
+            if room > 0.0 && room >= (limit * MIN_GRANT_SHARE).min(waiting_count as f64 * block_bytes) {
+                return Some((rank.1, waiting_count.min((room / block_bytes).ceil() as usize)));
+            }
+        }
+        None
+    }
+
+    /// Returns the payload that `entry` and the calls before it may have in flight.
+    fn compute_limit(&self, Entry { transfer, demand, .. }: &Entry, now: Timestamp) -> f64 {
+        let remaining_time = (transfer.started_at + transfer.timeout).duration_since(now).as_secs_f64();
+        if remaining_time == 0.0 {
+            return 0.0;
+        }
+        let (round_trip, block_bytes) = (self.rate.round_trip().as_secs_f64(), transfer.block_bytes as f64);
+        // One run more than the rate needs shows whether a further node raises it.
+        let run_bytes = demand.run_length as f64 * block_bytes;
+        let run_time = (self.rate.count_needed_streams() + 1.0) * run_bytes / self.rate.bytes_per_second();
+        let full_time = run_time.max(QUEUE_TIME.as_secs_f64() + ROUND_TRIP_COUNT * round_trip);
+        let time = full_time.min(REMAINING_TIME_SHARE * remaining_time + round_trip);
+        // Blocks that their nodes already have measure no rate, but each grant of them costs a round trip.
+        let round_count = (REMAINING_TIME_SHARE * remaining_time / round_trip).max(1.0);
+        let skipped_count = (demand.waiting_count as f64 / round_count).min(demand.skipped_count as f64);
+        (self.rate.bytes_per_second() * (time + demand.node_delay.as_secs_f64()))
+            .max(skipped_count * block_bytes)
+            .max(MIN_WINDOW_BYTES)
+    }
+}

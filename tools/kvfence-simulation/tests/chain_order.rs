@@ -1,0 +1,274 @@
+//! Calls whose bottleneck is the client's own link. See `journal/chain-order.md`.
+
+mod support;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kvfence_client::Operation::{self, Lookup, Restore, Store};
+use kvfence_client::{Identity, KeyChain};
+use kvfence_simulation::{CallRecord, Fault, HostId, Link, Settings, Workload};
+use support::{Cluster, HOUR, SECOND};
+
+/// The least share of what the link can carry within the timeout that must be in a prefix.
+const MIN_PREFIX_SHARE: f64 = 0.85;
+const NODE_COUNT: usize = 16;
+const MIB: usize = 1 << 20;
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Idle nodes, a client that stores and looks up over a fast link, and new clients on one host.
+struct Fixture {
+    cluster: Cluster,
+    block_bytes: usize,
+    writer: usize,
+    client: usize,
+    client_host: HostId,
+}
+
+impl Fixture {
+    fn start(seed: u64, block_bytes: usize, client_link: Link) -> Self {
+        let settings = Settings { client_count: 0, memory: ByteSize::mib(64), ..Settings::new(NODE_COUNT) };
+        let mut cluster = Cluster::start(seed, settings);
+        let workload = Workload {
+            block_bytes,
+            compute_time_per_block: HOUR,
+            timeout: 60 * SECOND,
+            ..Workload::FEW_BLOCKS
+        };
+        let [writer, client] = [(); 2].map(|()| {
+            let group = cluster.world.add_clients(1, workload);
+            cluster.world.set_load_factor(group, 0.0);
+            group
+        });
+        let client_host = cluster.hosts[NODE_COUNT - 1] + 2;
+        cluster.apply_fault(Fault::SetLink(client_host, client_link), 2 * SECOND);
+        Self { cluster, block_bytes, writer, client, client_host }
+    }
+
+    /// Returns a chain that is ready for `operation`.
+    fn prepare_chain(&mut self, operation: Operation, prompt_index: u32, block_count: usize) -> KeyChain {
+        let builder = Identity::builder("acme", "v1", "layout").block_tokens(1).block_bytes(self.block_bytes);
+        let keys = builder.build().unwrap().derive_keys(&vec![prompt_index; block_count]).unwrap();
+        if operation == Restore {
+            assert_eq!(
+                self.cluster.world.run_call(self.writer, Store, keys.clone()).successful_blocks,
+                block_count
+            );
+        }
+        keys
+    }
+
+    fn start_call(&mut self, operation: Operation, keys: &KeyChain, timeout: Duration) {
+        self.cluster.world.start_call_with(self.client, (operation, keys.clone()), timeout, false);
+    }
+
+    /// Returns the client's next `count` ended calls in the order of their starts.
+    fn wait_for_calls(&mut self, count: usize) -> Vec<CallRecord> {
+        let (world, client) = (&mut self.cluster.world, self.client);
+        let first = world.get_records(client).len();
+        while world.get_records(client).len() < first + count {
+            world.run_for(MILLISECOND);
+        }
+        let mut records = world.get_records(client)[first..].to_vec();
+        records.sort_by_key(|record| record.started_at);
+        records
+    }
+
+    fn run_call(&mut self, operation: Operation, keys: &KeyChain, timeout: Duration) -> CallRecord {
+        self.start_call(operation, keys, timeout);
+        self.wait_for_calls(1)[0]
+    }
+
+    /// Runs one call for each of the `slices` of each chain at once, with a timeout of 1 s. Returns the sum of the
+    /// chains' prefixes.
+    fn measure_prefixes(
+        &mut self,
+        operation: Operation,
+        chains: &[KeyChain],
+        slices: &[Range<usize>],
+    ) -> usize {
+        for (keys, slice) in chains.iter().flat_map(|keys| slices.iter().map(move |slice| (keys, slice))) {
+            self.start_call(operation, &keys.slice(slice.clone()), SECOND);
+            self.cluster.world.run_for(Duration::from_nanos(10));
+        }
+        let records = self.wait_for_calls(chains.len() * slices.len());
+        self.cluster.world.run_for(SECOND);
+        if operation == Store {
+            let look_up = |keys: &KeyChain| self.cluster.world.run_call(self.writer, Lookup, keys.clone());
+            return chains.iter().map(look_up).map(|record| record.successful_blocks).sum();
+        }
+        let count_prefix = |records: &[CallRecord]| -> usize {
+            let is_complete = |record: &&CallRecord| record.successful_blocks == record.requested_blocks;
+            let used_count = records.iter().take_while(is_complete).count() + 1;
+            records.iter().take(used_count).map(|record| record.successful_blocks).sum()
+        };
+        records.chunks(slices.len()).map(count_prefix).sum()
+    }
+
+    /// Checks the prefixes of `chain_count` new chains of `block_count` blocks in slices of `slice_length`.
+    #[track_caller]
+    fn check_cut(
+        &mut self,
+        operation: Operation,
+        link: Link,
+        (chain_count, block_count, slice_length): Shape,
+    ) {
+        let first_index = self.cluster.world.get_records(self.client).len() as u32;
+        let chains = Vec::from_iter(
+            (first_index..first_index + chain_count)
+                .map(|index| self.prepare_chain(operation, index, block_count)),
+        );
+        let slices =
+            Vec::from_iter((0..block_count).step_by(slice_length).map(|start| start..start + slice_length));
+        let prefix = self.measure_prefixes(operation, &chains, &slices);
+        let share = (prefix * self.block_bytes) as f64 / link.bytes_per_second;
+        println!(
+            "{operation:?} {chain_count} x {block_count} / {slice_length} of {} over {link:?}: {share:.3}",
+            self.block_bytes
+        );
+        assert!(share >= MIN_PREFIX_SHARE, "{operation:?}: a prefix of {prefix} is {share:.2}");
+    }
+}
+
+/// The number of chains, their length, and that of each call's slice.
+type Shape = (u32, usize, usize);
+
+/// Checks each direction with a new client, and again once it knows its rate.
+fn check_shape(block_bytes: usize, link: Link, shape: Shape) {
+    for (seed, operation) in [(0, Restore), (1, Store)] {
+        let mut fixture = Fixture::start(seed, block_bytes, link);
+        (0..2).for_each(|_| fixture.check_cut(operation, link, shape));
+    }
+}
+
+#[test]
+fn prefix_of_a_cut_call_is_most_of_what_the_link_carries() {
+    for (block_bytes, gigabits) in
+        [(40 * MIB, 25.0), (10 * MIB, 6.25), (10 * MIB, 2.0), (MIB / 4, 0.1), (MIB / 8, 0.1)]
+    {
+        check_shape(block_bytes, Link::from_gigabits(gigabits), (1, 128, 128));
+    }
+}
+
+#[test]
+fn prefixes_of_concurrent_cut_calls_are_most_of_what_the_link_carries() {
+    for shape in [(2, 128, 128), (8, 24, 24), (32, 16, 16)] {
+        check_shape(10 * MIB, Link::from_gigabits(6.25), shape);
+    }
+}
+
+#[test]
+fn slices_of_a_chain_move_in_its_order() {
+    for shape in [(1, 128, 1), (1, 128, 4), (2, 96, 8)] {
+        check_shape(10 * MIB, Link::from_gigabits(6.25), shape);
+    }
+}
+
+#[test]
+fn restore_that_allows_holes_also_keeps_the_order() {
+    let link = Link::from_gigabits(6.25);
+    let mut fixture = Fixture::start(0, 10 * MIB, link);
+    let keys = fixture.prepare_chain(Restore, 0, 128);
+    fixture.cluster.world.start_call_with(fixture.client, (Restore, keys), SECOND, true);
+    let prefix = fixture.wait_for_calls(1)[0].successful_blocks;
+    assert!((prefix * 10 * MIB) as f64 >= MIN_PREFIX_SHARE * link.bytes_per_second, "{prefix}");
+}
+
+#[test]
+fn window_follows_a_change_of_the_links_rate() {
+    for operation in [Restore, Store] {
+        let mut fixture = Fixture::start(0, 2 * MIB, Link::from_gigabits(8.0));
+        for (gigabits, block_count) in [(8.0, 512), (1.0, 128), (8.0, 512)] {
+            let link = Link::from_gigabits(gigabits);
+            fixture.cluster.apply_fault(Fault::SetLink(fixture.client_host, link), SECOND);
+            fixture.check_cut(operation, link, (1, block_count, block_count));
+        }
+    }
+}
+
+#[test]
+fn calls_that_fit_their_timeout_are_complete() {
+    // The last link is faster than a node's, so it needs several runs in flight.
+    for (chain_count, block_bytes, gigabits) in [(8, 2 * MIB, 12.5), (1, 10 * MIB, 8.0), (1, 40 * MIB, 100.0)]
+    {
+        for operation in [Restore, Store] {
+            let mut fixture = Fixture::start(0, block_bytes, Link::from_gigabits(gigabits));
+            for round in 0..2 {
+                let indexes = round * chain_count..(round + 1) * chain_count;
+                let chains = Vec::from_iter(indexes.map(|index| fixture.prepare_chain(operation, index, 80)));
+                let prefix = fixture.measure_prefixes(operation, &chains, std::slice::from_ref(&(0..80)));
+                assert_eq!(
+                    prefix,
+                    80 * chains.len(),
+                    "{operation:?}, {block_bytes} bytes, {gigabits} Gbit/s"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn long_round_trip_leaves_the_link_full() {
+    let link = Link { delay: 20 * MILLISECOND, ..Link::from_gigabits(1.0) };
+    for operation in [Restore, Store] {
+        let mut fixture = Fixture::start(0, MIB, link);
+        for index in 0..2 {
+            let keys = fixture.prepare_chain(operation, index, 256);
+            let record = fixture.run_call(operation, &keys, 10 * SECOND);
+            let idle_time = record.latency.as_secs_f64() - (256 * MIB) as f64 / link.bytes_per_second;
+            println!("{operation:?}: idle {idle_time}");
+            assert!(record.successful_blocks == 256 && idle_time < 0.2, "{record:?}");
+        }
+    }
+}
+
+#[test]
+fn new_client_finds_that_a_long_chain_is_present_within_few_round_trips() {
+    let mut fixture =
+        Fixture::start(0, 10 * MIB, Link { delay: 20 * MILLISECOND, ..Link::from_gigabits(25.0) });
+    let keys = fixture.prepare_chain(Restore, 0, 128);
+    assert_eq!(fixture.run_call(Store, &keys, SECOND).successful_blocks, 128);
+}
+
+#[test]
+fn short_call_passes_a_long_one() {
+    for operation in [Restore, Store] {
+        // The first short call has few blocks, and the second a short timeout.
+        for (long_timeout, block_count, timeout) in [(SECOND, 4, SECOND), (60 * SECOND, 32, SECOND / 2)] {
+            let mut fixture = Fixture::start(0, 2 * MIB, Link::from_gigabits(5.0));
+            let [long_keys, keys] = [(0, 1024), (1, block_count)]
+                .map(|(index, count)| fixture.prepare_chain(operation, index, count));
+            fixture.start_call(operation, &long_keys, long_timeout);
+            fixture.cluster.world.run_for(100 * MILLISECOND);
+            let record = fixture.run_call(operation, &keys, timeout);
+            assert!(record.successful_blocks == block_count && record.latency < SECOND / 3, "{record:?}");
+        }
+    }
+}
+
+#[test]
+fn slow_or_paused_node_leaves_the_window_to_calls_for_other_nodes() {
+    for operation in [Restore, Store] {
+        for is_paused in [false, true] {
+            let mut fixture = Fixture::start(0, 2 * MIB, Link::from_gigabits(10.0));
+            let chains = Vec::from_iter((0..9).map(|index| fixture.prepare_chain(operation, index, 8)));
+            let long_keys = fixture.prepare_chain(operation, 9, 1024);
+            let host = fixture.cluster.hosts[0];
+            fixture.cluster.world.inject_fault(match is_paused {
+                true => Fault::Pause(host, 4 * SECOND),
+                false => Fault::SetLink(host, Link::from_gigabits(0.1)),
+            });
+            fixture.start_call(operation, &long_keys, 2 * SECOND);
+            let mut latencies = Vec::new();
+            for keys in &chains {
+                fixture.cluster.world.run_for(100 * MILLISECOND);
+                latencies.push(fixture.run_call(operation, keys, 2 * SECOND).latency);
+            }
+            // A chain takes 13 ms alone. One in 16 is on the faulty node.
+            println!("{operation:?} {is_paused} {latencies:?}");
+            latencies.sort();
+            assert!(latencies[6] < 100 * MILLISECOND, "{operation:?}: {latencies:?}");
+        }
+    }
+}
