@@ -2,6 +2,7 @@
 
 mod clients;
 mod delay_line;
+mod engine_link;
 mod fault;
 mod injection;
 mod network;
@@ -64,9 +65,25 @@ fn measure_all(options: &LinksOptions) -> Result<Vec<RunResult>> {
     Ok(results)
 }
 
+fn run_engine_link(options: &LinksOptions) -> Result<ExitCode> {
+    let measurements = engine_link::measure_engine_link(options, |measurement| match options.json {
+        true => eprintln!("{measurement}"),
+        false => println!("{measurement}"),
+    })?;
+    if options.json {
+        write_message(io::stdout(), &json!({"options": options, "measurements": measurements}))?;
+    }
+    let wrong_hits: usize = measurements.iter().map(|measurement| measurement.wrong_hits).sum();
+    eprintln!("{wrong_hits} wrong hits");
+    Ok(if wrong_hits == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
 /// Runs the command. Fails the exit code on a wrong hit, or on a deadline violation of kvfence.
 pub fn run_links(options: &LinksOptions) -> Result<ExitCode> {
     options.validate()?;
+    if !options.engine_link.is_empty() {
+        return run_engine_link(options);
+    }
     let results = measure_all(options)?;
     let summaries = summary::summarize_runs(options, &results);
     let wrong_hits: u64 = results.iter().map(|run| run.wrong_hits).sum();

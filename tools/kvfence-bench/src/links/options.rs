@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use kvfence_standin::TraceFormat;
@@ -124,6 +124,11 @@ pub struct LinksOptions {
     /// Also time single restores on idle links
     #[arg(long, help_heading = "Measurements")]
     pub(super) idle: bool,
+    /// Instead of a workload, measure the prefixes of kvfence calls that need more than their timeout on the first
+    /// host's link, for blocks of these sizes, such as 10MiB,40MiB
+    #[arg(long, value_name = "SIZE,...", value_delimiter = ',', help_heading = "Measurements")]
+    #[arg(conflicts_with_all = ["systems", "workload", "trace", "timeline", "idle", "plot", "colocate"])]
+    pub(super) engine_link: Vec<ByteSize>,
     /// Finally, record each second of a run of this length
     #[arg(long, value_name = "DURATION", value_parser = parse_period, help_heading = "Measurements")]
     pub(super) timeline: Option<Duration>,
@@ -219,6 +224,10 @@ pub struct LinksOptions {
     pub(super) memcached_window: NonZero<u16>,
 }
 
+pub(super) fn find_own_directory() -> anyhow::Result<PathBuf> {
+    Ok(std::env::current_exe()?.parent().context("the program has no directory")?.into())
+}
+
 impl LinksOptions {
     /// Returns the size of the deployment, relative to the reference.
     pub(super) fn get_scale(&self) -> f64 {
@@ -265,6 +274,11 @@ impl LinksOptions {
         gbit * 1e9 / 8.0 / self.divisor as f64
     }
 
+    /// Returns the directory with the programs of kvfence.
+    pub(super) fn find_programs(&self) -> anyhow::Result<PathBuf> {
+        self.programs.clone().map_or_else(find_own_directory, Ok)
+    }
+
     /// Refuses combinations that cannot work, before anything is started.
     pub(super) fn validate(&self) -> anyhow::Result<()> {
         let has_trace = self.workload.contains(&Workload::Trace);
@@ -295,7 +309,12 @@ impl LinksOptions {
             !self.process_per_host || !self.workload.contains(&Workload::PrivateCaches),
             "the workload private-caches needs a process for each client, not --process-per-host"
         );
-        let has_cache = self.systems.iter().any(|system| system.has_host_cache());
+        ensure!(
+            self.engine_link.iter().all(|size| size.0 >= self.divisor),
+            "each size of --engine-link must be at least --divisor bytes"
+        );
+        let has_cache =
+            self.engine_link.is_empty() && self.systems.iter().any(|system| system.has_host_cache());
         let cache_bytes = if has_cache { self.host_cache.0 as f64 } else { 0.0 };
         let full_bytes = (self.count_nodes() + self.count_spare_nodes()) as f64 * self.node_memory.0 as f64
             + self.count_hosts() as f64 * cache_bytes

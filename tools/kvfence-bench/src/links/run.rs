@@ -1,6 +1,5 @@
 //! The measurements of one system with one workload and one seed.
 
-use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,7 +12,7 @@ use super::clients::Clients;
 use super::fault::{list_final_nodes, place_faults};
 use super::injection::Injector;
 use super::network::{Network, PAYLOAD_FRACTION};
-use super::options::{LinksOptions, System};
+use super::options::{LinksOptions, System, find_own_directory};
 use super::servers::Servers;
 use super::step::{Figures, Step, Utilization, choose_next_load, find_bounds};
 use super::timeline::Timeline;
@@ -135,9 +134,7 @@ impl<'a> Run<'a> {
         (system, is_reference): (System, bool),
         seed: u64,
     ) -> Result<Self> {
-        let own_directory: PathBuf =
-            std::env::current_exe()?.parent().context("the program has no directory")?.into();
-        let programs = options.programs.as_ref().filter(|_| system.is_kvfence()).unwrap_or(&own_directory);
+        let programs = &if system.is_kvfence() { options.find_programs() } else { find_own_directory() }?;
         let traffic = Traffic::new(options, workload, trace, seed)?;
         network.set_throttled(false)?;
         let node_indexes = match is_reference {
