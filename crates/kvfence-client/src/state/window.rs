@@ -195,3 +195,50 @@ impl Window {
             .max(MIN_WINDOW_BYTES)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Timestamp = Timestamp::ZERO;
+    const BLOCK_BYTES: usize = 10_000;
+    /// A new window covers 50 ms at 10 MB/s.
+    const WINDOW_BLOCKS: usize = 50;
+
+    /// Adds a call for `positions` of the chain `chain_hash`, which waits for `node`. Returns the blocks that it gets.
+    fn start_call(window: &mut Window, chain_hash: u64, positions: Range<usize>, node: u64) -> usize {
+        let (call, waiting_count) = (CallId(window.ranks.len() as u64), positions.len());
+        let timeout = Duration::from_secs(1);
+        window.add_call(
+            call,
+            Transfer { chain_hash, positions, block_bytes: BLOCK_BYTES, started_at: NOW, timeout },
+        );
+        let mut demand = Demand { waiting_count, node: Some(NodeId(node)), ..Demand::default() };
+        window.set_demand(call, demand, NOW);
+        while let Some((granted_call, block_count)) = window.poll_grant(NOW) {
+            assert_eq!(granted_call, call);
+            demand.in_flight_count += block_count;
+            demand.waiting_count -= block_count;
+            window.set_demand(call, demand, NOW);
+        }
+        demand.in_flight_count
+    }
+
+    #[test]
+    fn calls_that_wait_for_one_node_leave_half_of_the_window_to_others() {
+        let mut window = Window::default();
+        let counts = [(0, 0), (1, 0), (2, 1), (3, 2)]
+            .map(|(chain, node)| start_call(&mut window, chain, 0..1000, node));
+        assert_eq!(counts, [WINDOW_BLOCKS, 0, WINDOW_BLOCKS / 2, 0]);
+    }
+
+    #[test]
+    fn small_call_passes_a_large_one_unless_it_continues_its_chain() {
+        let mut window = Window::default();
+        start_call(&mut window, 0, 0..1000, 0);
+        assert_eq!(start_call(&mut window, 0, 1000..1002, 1), 0);
+        assert_eq!(start_call(&mut window, 1, 1000..1002, 0), 2);
+        (0..3).for_each(|id| window.remove_call(CallId(id), NOW));
+        assert!(window.is_empty());
+    }
+}

@@ -1,10 +1,10 @@
 //! Opens connections, chooses one for each request, times their silence and replaces them.
-//!
-//! Silence is counted in ticks of the connection's thread, which stop while the client is paused.
 
+mod choice;
 mod request;
 mod request_table;
 mod sending;
+mod silence;
 mod targets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,15 +19,13 @@ pub(super) use request::{Answer, AwaitedBlocks, Get, Pending, RequestKind, Reser
 use request_table::RequestTable;
 pub use targets::Targets;
 
-use super::action::{Action, ConnectionId, NodeId, Settings, TICK};
+use super::action::{Action, ConnectionId, NodeId, Settings};
 use super::timers::{Timer, Timers};
 use crate::outcome::Reason;
 
 /// The most connections to one node that are used by default, and at all.
 const MAX_DEFAULT_CONNECTION_COUNT: usize = 16;
 const MAX_CONNECTION_COUNT: usize = 64;
-/// A connection with this much payload outstanding is busy, and a further one is opened.
-const BUSY_BYTES: usize = 1 << 20;
 /// A node with this many unanswered requests on one connection gets no further call.
 const MAX_REQUEST_COUNT: usize = 16_384;
 /// The pause after a failed connection doubles from the first value to the second. A large ring raises the
@@ -38,8 +36,6 @@ const RETRY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
 /// A connection that no call waits for opens at a random time within this, times the square of the member count.
 /// A cluster's connections grow with that square, so their rate does not. See `journal/client-restarts.md`.
 const CONNECT_WINDOW_FACTOR: Duration = Duration::from_millis(1);
-/// The stall timeout is at least this many of a node's shortest round trips.
-const MIN_STALL_ROUND_TRIPS: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -96,7 +92,7 @@ pub(super) struct ConnectionPool {
     nodes: BTreeMap<NodeId, Node>,
     connections: BTreeMap<ConnectionId, Connection>,
     last_connection_id: u64,
-    /// The nodes whose upload windows may have more room than before.
+    /// The nodes whose reservation limits may have more room than before.
     writable_nodes: BTreeSet<NodeId>,
     actions: VecDeque<Action>,
 }
@@ -122,7 +118,7 @@ impl ConnectionPool {
         self.writable_nodes.pop_first()
     }
 
-    /// Has the runs that wait for the node's upload windows checked.
+    /// Has the runs that wait for the node's reservation limits checked.
     pub(super) fn mark_writable(&mut self, id: NodeId) {
         self.writable_nodes.insert(id);
     }
@@ -253,71 +249,6 @@ impl ConnectionPool {
         Some((connection.node, &connection.table))
     }
 
-    fn list_open_connections(&self, node: NodeId) -> impl Iterator<Item = ConnectionId> {
-        let connections = self.nodes.get(&node).into_iter().flat_map(|node| node.connections.iter().copied());
-        let open = connections.filter(|id| self.connections[id].phase == Phase::Open);
-        let has_current = open.clone().any(|id| !self.connections[&id].is_retiring);
-        let current = open.filter(move |id| self.connections[id].is_retiring != has_current);
-        let have_all_stalled = current.clone().all(|id| self.connections[&id].has_stalled);
-        current.filter(move |id| self.connections[id].has_stalled == have_all_stalled)
-    }
-
-    /// Returns the node's least busy open connection.
-    pub(super) fn find_open_connection(&self, node: NodeId) -> Option<ConnectionId> {
-        self.list_open_connections(node).min_by_key(|id| self.connections[id].table.count_load_bytes())
-    }
-
-    /// Returns the node's least busy connections, between one and `count`. A request waits for a handshake only if
-    /// no connection is open; further ones are opened for later requests.
-    pub(super) fn choose_connections(
-        &mut self,
-        node: NodeId,
-        count: usize,
-        now: Timestamp,
-    ) -> Vec<ConnectionId> {
-        let mut chosen: Vec<_> = self.list_open_connections(node).collect();
-        if chosen.is_empty() {
-            let opening = self.nodes[&node].connections.first().copied();
-            return vec![opening.unwrap_or_else(|| self.open_connection(node))];
-        }
-        let get_load = |id: &ConnectionId| self.connections[id].table.count_load_bytes();
-        chosen.sort_by_key(get_load);
-        let busy_count = chosen.iter().filter(|id| get_load(id) >= BUSY_BYTES).count();
-        let expected_count = (count + busy_count).min(self.get_connection_limit());
-        if now >= self.nodes[&node].next_connect_at {
-            (self.nodes[&node].connections.len()..expected_count)
-                .for_each(|_| _ = self.open_connection(node));
-        }
-        chosen.truncate(count);
-        chosen
-    }
-
-    pub(super) fn choose_connection(&mut self, node: NodeId, now: Timestamp) -> ConnectionId {
-        self.choose_connections(node, 1, now)[0]
-    }
-
-    /// Returns the connection that has been silent the longest, so that the ping also keeps it from its timeout.
-    pub(super) fn choose_ping_connection(&mut self, node: NodeId, now: Timestamp) -> ConnectionId {
-        let connection = self
-            .list_open_connections(node)
-            .max_by_key(|id| (self.connections[id].silent_ticks, self.connections[id].table.awaits_reply()));
-        connection.unwrap_or_else(|| self.choose_connection(node, now))
-    }
-
-    /// Returns a connection whose upload window is at least half empty, and its room.
-    pub(super) fn choose_upload_connection(
-        &mut self,
-        node: NodeId,
-        window_bytes: usize,
-        now: Timestamp,
-    ) -> Option<(ConnectionId, usize)> {
-        let preferred = self.choose_connection(node, now);
-        std::iter::once(preferred).chain(self.list_open_connections(node)).find_map(|id| {
-            let used_bytes = self.connections[&id].table.upload_bytes();
-            (used_bytes <= window_bytes / 2).then(|| (id, window_bytes - used_bytes))
-        })
-    }
-
     fn open_connection(&mut self, node_id: NodeId) -> ConnectionId {
         self.last_connection_id += 1;
         let id = ConnectionId(self.last_connection_id);
@@ -375,58 +306,8 @@ impl ConnectionPool {
         }
     }
 
-    /// Marks the node's connections that owe a reply as stalled. If another one is open, removes the breaker's ping
-    /// from them, and returns whether there was one.
-    pub(super) fn record_stall(&mut self, node: NodeId) -> bool {
-        for id in &self.nodes[&node].connections {
-            let connection = self.connections.get_mut(id).expect("the connection exists");
-            connection.has_stalled = connection.table.awaits_reply();
-        }
-        self.list_open_connections(node).any(|id| !self.connections[&id].has_stalled)
-            && self.nodes[&node].connections.clone().into_iter().any(|id| self.get_table(id).remove_ping())
-    }
-
-    /// Resumes the ticks of the node's stalled connections, so that each reaches its timeout if it stays silent.
-    pub(super) fn watch_stalled_connections(&mut self, node: NodeId) {
-        let connections = self.nodes[&node].connections.iter().copied();
-        for id in Vec::from_iter(connections.filter(|id| self.connections[id].has_stalled)) {
-            self.watch_connection(id);
-        }
-    }
-
-    /// Starts the ticks of the node's connections that owe a reply. A request for ages does not start them by itself.
-    pub(super) fn watch_waiting_connections(&mut self, node: NodeId) {
-        let connections = self.nodes.get(&node).into_iter().flat_map(|node| node.connections.iter().copied());
-        for id in Vec::from_iter(connections.filter(|id| self.connections[id].table.awaits_reply())) {
-            self.watch_connection(id);
-        }
-    }
-
-    /// Asks for the connection's next tick.
-    pub(super) fn watch_connection(&mut self, id: ConnectionId) {
-        let connection = self.connections.get_mut(&id).expect("the connection exists");
-        if !std::mem::replace(&mut connection.is_watched, true) {
-            self.actions.push_back(Action::Watch { connection: id });
-        }
-    }
-
     pub(super) fn get_table(&mut self, id: ConnectionId) -> &mut RequestTable {
         &mut self.connections.get_mut(&id).expect("the connection exists").table
-    }
-
-    pub(super) fn record_reply(&mut self, id: ConnectionId, request_id: u64) {
-        self.get_table(id).record_reply(request_id);
-        self.record_progress(id);
-        if self.connections[&id].is_retiring {
-            // The tick closes it if it is idle by then.
-            self.watch_connection(id);
-        }
-    }
-
-    pub(super) fn record_progress(&mut self, id: ConnectionId) {
-        let connection = self.connections.get_mut(&id).expect("the connection exists");
-        (connection.silent_ticks, connection.node_silent_ticks, connection.has_stalled) = (0, 0, false);
-        self.nodes.get_mut(&connection.node).into_iter().for_each(|node| node.progress_count += 1);
     }
 
     /// Records and returns the round trip, without the handshake, of a request that a node answers at once.
@@ -441,39 +322,6 @@ impl ConnectionPool {
         let node = self.nodes.get_mut(&connection.node).expect("an open connection has a node");
         node.min_round_trip = Some(node.min_round_trip.map_or(round_trip, |known| known.min(round_trip)));
         round_trip
-    }
-
-    /// Counts a tick. Unless the connection waits for nothing, returns its node and whether that has stalled.
-    pub(super) fn handle_tick(&mut self, id: ConnectionId, has_progress: bool) -> Option<(NodeId, bool)> {
-        let connection = self.connections.get_mut(&id)?;
-        connection.is_watched = false;
-        let (node_id, phase) = (connection.node, connection.phase);
-        let node = self.nodes.get(&node_id)?;
-        if matches!(phase, Phase::Closing(_)) || !connection.table.awaits_reply() && phase == Phase::Open {
-            (connection.silent_ticks, connection.node_silent_ticks, connection.has_stalled) = (0, 0, false);
-            self.close_retired_connections(node_id);
-            return None;
-        }
-        let has_node_progress = connection.seen_progress_count != node.progress_count;
-        connection.seen_progress_count = node.progress_count;
-        connection.node_silent_ticks = if has_node_progress { 0 } else { connection.node_silent_ticks + 1 };
-        connection.silent_ticks += 1;
-        if has_progress && phase == Phase::Connecting {
-            // The kernel of a paused node also accepts connections, so this must not delay the stall of another one.
-            (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
-        } else if has_progress {
-            self.record_progress(id);
-        }
-        let connection = &self.connections[&id];
-        let stall_timeout =
-            self.settings.stall_timeout.max(self.get_min_round_trip(node_id) * MIN_STALL_ROUND_TRIPS);
-        let is_dead = TICK * connection.silent_ticks >= self.settings.get_connection_timeout();
-        let is_stalled = TICK * connection.node_silent_ticks >= stall_timeout
-            && (is_dead && !connection.has_stalled || connection.table.has_request(Pending::is_read));
-        if is_dead {
-            self.close_connection(id, Reason::NodeStalled);
-        }
-        Some((node_id, is_stalled))
     }
 
     pub(super) fn handle_connected(&mut self, id: ConnectionId, now: Timestamp) {

@@ -36,7 +36,7 @@ pub(in crate::state) struct Reserve {
     /// The blocks to reserve, which follow `context_count` other keys.
     pub(in crate::state) indexes: Vec<usize>,
     pub(in crate::state) context_count: usize,
-    /// What each block takes of the upload window.
+    /// What each block takes of the reservation limit.
     pub(in crate::state) charge: usize,
 }
 

@@ -18,7 +18,7 @@ pub(in crate::state) struct RequestTable {
     requests: BTreeMap<u64, SentRequest>,
     /// By reservation id.
     uploads: BTreeMap<u64, Upload>,
-    /// The payload that gets still expect, and the part of the upload window that is in use.
+    /// The payload that gets still expect, and the part of the reservation limit that is in use.
     download_bytes: usize,
     upload_bytes: usize,
 }

@@ -178,7 +178,6 @@ impl Restore {
         evidence: LeaseEvidence,
         context: &mut Context,
     ) {
-        self.blocks.record_node_delay(wait + context.pool.get_min_round_trip(responder.node));
         let mut searched_blocks = Vec::new();
         for (index, commit, wait) in answers {
             self.locator.record_probe_end(index, responder.node, &mut self.blocks);
@@ -195,6 +194,7 @@ impl Restore {
                 continue;
             }
             self.fetcher.record_wait(index, wait);
+            self.blocks.record_node_delay(wait + context.pool.get_min_round_trip(responder.node));
             if context.settings.has_host_cache {
                 self.blocks.set_step(index, ReadStep::Searching);
                 searched_blocks.push((index, commit));

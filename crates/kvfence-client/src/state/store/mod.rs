@@ -35,7 +35,7 @@ pub(super) struct Reserved {
     pub(super) has_max_age: bool,
 }
 
-/// A block whose whole payload has been sent. It stays in its connection's upload window until its commit.
+/// A block whose whole payload has been sent. It counts towards its connection's reservation limit until its commit.
 pub(super) struct SentBlock {
     pub(super) connection: ConnectionId,
     pub(super) reservation: ReservationId,

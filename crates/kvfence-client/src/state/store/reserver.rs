@@ -1,6 +1,6 @@
 //! Chooses the target of each run, and reserves its blocks there.
 //!
-//! A run is reserved piece by piece, each when a connection's upload window has room. The node says where the run
+//! A run is reserved piece by piece, up to the call's frontier and the reservation limits. The node says where the run
 //! splits, and that key is the anchor of the rest. A new block has no other child, so the pieces behind one are
 //! reserved on all of the node's connections without waiting for each other.
 
@@ -21,28 +21,28 @@ use crate::state::pool::{Pending, Reserve};
 use crate::state::ring::ViewId;
 use crate::state::timers::Timer;
 
-/// The bounds of a connection's upload window. Reserved memory is idle and keeps other writers from its key.
-const MIN_WINDOW_BYTES: usize = 4 << 20;
-const MAX_WINDOW_BYTES: usize = 64 << 20;
-/// The window covers two round trips at this rate, which is about the most that one TCP stream reaches.
+/// The bounds of a connection's reservation limit. Reserved memory is idle and keeps other writers from its key.
+const MIN_RESERVED_BYTES: usize = 4 << 20;
+const MAX_RESERVED_BYTES: usize = 64 << 20;
+/// The limit covers two round trips at this rate, which is about the most that one TCP stream reaches.
 const STREAM_BYTES_PER_SECOND: f64 = 4e9;
 /// Where a node has several connections and a short round trip, a run is dealt out to them in pieces of this size.
 const SPREAD_PIECE_BYTES: usize = 1 << 20;
-/// A block takes at least this much of the window, which bounds the number of small blocks in it.
+/// A block takes at least this much of the limit, which bounds the number of small blocks in it.
 const MIN_BLOCK_CHARGE: usize = 16 << 10;
 /// If no target takes a run because their rings are older, they are asked again after this time, which then doubles.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_DELAYED_RETRY_COUNT: u32 = 5;
 
-/// Returns a connection of the node whose upload window has room, and the bytes to reserve on it.
+/// Returns a connection of the node whose reservation limit has room, and the bytes to reserve on it.
 pub(in crate::state) fn find_upload_room(
     node: NodeId,
     context: &mut Context,
 ) -> Option<(ConnectionId, usize)> {
     let round_trip_bytes = context.pool.get_min_round_trip(node).as_secs_f64() * STREAM_BYTES_PER_SECOND;
-    let window_bytes = (2 * round_trip_bytes as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-    let (connection, room_bytes) = context.pool.choose_upload_connection(node, window_bytes, context.now)?;
-    let is_spread = context.pool.get_connection_limit() > 1 && window_bytes == MIN_WINDOW_BYTES;
+    let limit_bytes = (2 * round_trip_bytes as usize).clamp(MIN_RESERVED_BYTES, MAX_RESERVED_BYTES);
+    let (connection, room_bytes) = context.pool.choose_upload_connection(node, limit_bytes, context.now)?;
+    let is_spread = context.pool.get_connection_limit() > 1 && limit_bytes == MIN_RESERVED_BYTES;
     Some((connection, if is_spread { room_bytes.min(SPREAD_PIECE_BYTES) } else { room_bytes }))
 }
 
