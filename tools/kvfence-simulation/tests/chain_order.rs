@@ -12,6 +12,7 @@ use kvfence_simulation::{CallRecord, Fault, HostId, Link, Settings, Workload};
 use support::{Cluster, HOUR, SECOND};
 
 /// The least share of what the link can carry within the timeout that must be in a prefix.
+/// A host's clock may be off by 4%, which counts against this.
 const MIN_PREFIX_SHARE: f64 = 0.85;
 const NODE_COUNT: usize = 16;
 const MIB: usize = 1 << 20;
@@ -28,7 +29,13 @@ struct Fixture {
 
 impl Fixture {
     fn start(seed: u64, block_bytes: usize, client_link: Link) -> Self {
-        let settings = Settings { client_count: 0, memory: ByteSize::mib(64), ..Settings::new(NODE_COUNT) };
+        Self::start_with_capacity(seed, block_bytes, client_link, 16_384)
+    }
+
+    /// The nodes together hold `block_count` blocks.
+    fn start_with_capacity(seed: u64, block_bytes: usize, client_link: Link, block_count: u64) -> Self {
+        let memory = ByteSize::kib(4 * block_count);
+        let settings = Settings { client_count: 0, memory, ..Settings::new(NODE_COUNT) };
         let mut cluster = Cluster::start(seed, settings);
         let workload = Workload {
             block_bytes,
@@ -123,10 +130,6 @@ impl Fixture {
             Vec::from_iter((0..block_count).step_by(slice_length).map(|start| start..start + slice_length));
         let prefix = self.measure_prefixes(operation, &chains, &slices);
         let share = (prefix * self.block_bytes) as f64 / link.bytes_per_second;
-        println!(
-            "{operation:?} {chain_count} x {block_count} / {slice_length} of {} over {link:?}: {share:.3}",
-            self.block_bytes
-        );
         assert!(share >= MIN_PREFIX_SHARE, "{operation:?}: a prefix of {prefix} is {share:.2}");
     }
 }
@@ -217,7 +220,6 @@ fn long_round_trip_leaves_the_link_full() {
             let keys = fixture.prepare_chain(operation, index, 256);
             let record = fixture.run_call(operation, &keys, 10 * SECOND);
             let idle_time = record.latency.as_secs_f64() - (256 * MIB) as f64 / link.bytes_per_second;
-            println!("{operation:?}: idle {idle_time}");
             assert!(record.successful_blocks == 256 && idle_time < 0.2, "{record:?}");
         }
     }
@@ -266,9 +268,27 @@ fn slow_or_paused_node_leaves_the_window_to_calls_for_other_nodes() {
                 latencies.push(fixture.run_call(operation, keys, 2 * SECOND).latency);
             }
             // A chain takes 13 ms alone. One in 16 is on the faulty node.
-            println!("{operation:?} {is_paused} {latencies:?}");
             latencies.sort();
             assert!(latencies[6] < 100 * MILLISECOND, "{operation:?}: {latencies:?}");
+        }
+    }
+}
+
+#[test]
+fn full_nodes_shorten_a_new_chain_only_from_its_end() {
+    for seed in 0..4 {
+        let mut fixture = Fixture::start_with_capacity(seed, MIB / 16, Link::from_gigabits(25.0), 2048);
+        // Blocks that were read are worth more than new ones.
+        for index in 0..64 {
+            let keys = fixture.prepare_chain(Restore, index, 64);
+            (0..2).for_each(|_| _ = fixture.run_call(Restore, &keys, SECOND));
+        }
+        // A node holds 128 blocks. The second chain is twice as large as the cluster.
+        for (index, block_count, min_prefix) in [(64, 256, 256), (65, 4096, 512)] {
+            let keys = fixture.prepare_chain(Store, index, block_count);
+            let stored_count = fixture.run_call(Store, &keys, 10 * SECOND).successful_blocks;
+            let prefix = fixture.run_call(Lookup, &keys, SECOND).successful_blocks;
+            assert!(prefix >= min_prefix, "seed {seed}: a prefix of {prefix} after {stored_count} commits");
         }
     }
 }

@@ -69,7 +69,7 @@ impl State {
             state.context.pool.find_open(id)?;
             state.context.pool.record_progress(id);
             let (node, table) = state.context.pool.find_open(id)?;
-            let SentRequest { sent_at, pending: Pending::Get(_) } = table.find_request(request_id)? else {
+            let SentRequest { sent_at, pending: Pending::Get(get) } = table.find_request(request_id)? else {
                 return None;
             };
             let sent_at = *sent_at;
