@@ -49,6 +49,34 @@ with one I/O thread, the client took 0.32 cores before the change (one run).
 | Write a request from the thread that has decided it | Not built. It would save one of the two remaining wakeups, but the socket and its TLS state belong to one task. |
 | Stop polling the handover every 100 ms | Not built. The main and scan threads take 0.25 to 0.3 cores for 240 nodes in both cases, so it would lower the CPU time and raise the ratio. |
 
+## Asking less
+
+A grant now begins one inquiry for its run and all later ones, and each node gets one request for it. A run that is granted after a later one begins another.
+Earlier runs are left out because they are mostly present: asking about 80 stored blocks would cost more than it saves.
+
+Cells are the nodes' CPU time with a maximum age over that without, for three alternations of 4 s on the same processes, at 4,000 blocks a second.
+All writes were confirmed. The runs had 5 cores of a machine with a load average of 55 to 125, and the two builds ran one after the other.
+
+| Nodes, and blocks of each store | One inquiry for each run (67673e6) | One for many runs |
+|---|---|---|
+| 240, 12 of 1 KiB | 1.27, 1.53, 1.34 | 1.42, 1.35, 1.18 |
+| 240, 12 of 128 KiB | 1.11, 1.22, 1.39 | |
+| 240, 12 of 256 KiB | | 1.15, 1.31, 1.23 |
+| 48, 80 of 1 KiB | 1.37, 1.73, 1.71 | 1.28, 1.71, 1.59 |
+
+The gain is within the noise, except for the client in the last row: 0.21 to 0.22 cores instead of 0.23 to 0.25. On 240 nodes, the candidates of two runs hardly overlap.
+**With blocks of 1 KiB, the goal of 1.3 is still missed.** The inquiry adds 0.2 to 0.4 cores at each block size, so the ratio falls as blocks grow. Blocks of 2 MiB were not measured.
+
+The number of candidates cannot fall while a run may split at any key. Block `j` must be found from the keys up to its own, and its siblings must spread, so its node depends on key `j`.
+The run's first target grants a block whose parent it has evicted in the same way, whether or not a copy remains on that node. So each new block takes one answer from another node. These options were not built:
+
+| Option | Why not |
+|---|---|
+| Reuse the preceding restore's answers | A restore ends at the first miss, so it has asked only that block's candidates: 2 of 14 for a new prompt. |
+| The run's targets remember each split for the maximum age | A target that has joined since then knows nothing. The records would need their own handover and place on disk, and a crash would lose them. |
+| Clients cache a Bloom filter of each node's anchors, and add its age to their commits | It must be separate for each tenant, or it reveals prompts. With a disk it has an estimated 190 KB for each node, and an engine asks a node only about every 10 s. |
+| Do not split the runs of a tenant with a maximum age | Without splits, one node takes 5.9 times the mean of the writes on Mooncake's trace. |
+
 ## Hits after the loss of a third of the nodes
 
 After a kill of a third of 480 nodes, the hit rate stays lower than on 78f19f5 until their removal. To look for a cause besides the two targets of a run, one client stored

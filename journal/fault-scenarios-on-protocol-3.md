@@ -32,6 +32,7 @@ Those were copies with different anchors, whose writer was cut off from the olde
 | Excuse a cut-off writer only if the placements differ | The proxies would have to match reservations to requests. Not built. |
 | Excuse every put of a writer that is cut off from the older copy's node | No put of the load would check the receipt's age any more |
 | That, and the auditor puts on substitutes without asking the first target | Chosen. It catches the mutation `receipt-age`. |
+| Excuse it only if the older copy is on another node than the first block of its run | Added later. Any other copy is on one of the run's two targets, which an offer links. |
 
 ## False misses
 

@@ -60,7 +60,7 @@ Then 200 clients replay `tellwick` with 9,000 lookups a second and no compute ti
 | e47d01a | 0.34 | 0.32 | 0.60 | 0.80 | 0.83 |
 
 A run has two targets. With a third of the nodes dead, a ninth of the runs cannot be stored until those nodes are removed, and most prompts of 10 runs have such a run.
-78f19f5 stored it on any node, where not every reader looked. A third target would leave one run in 27, and add a request to each miss. It was not tried.
+78f19f5 stored it on any node, where not every reader looked. A third target would leave one run in 27, and add a request to each miss. [It does not pay](third-target.md).
 
 ## Recomputation
 

@@ -3,6 +3,8 @@
 A tenant whose unfinished writes hold its whole quota has no block to evict, and its next write is refused. [The bug's entry](bugs/unfinished-writes-fill-quota.md) has five attempts at a fix.
 None exists, if a quota is a limit on memory and a live writer keeps its reservation.
 
+Reservations without data [do not count](quota-at-first-byte.md).
+
 The quota is one block. Writer 1 has reserved a block and sent all but its last byte. Writer 2 then stores another key, with a deadline that ends before writer 1's timeout.
 
 - In run A, writer 1 has died without closing its connection.
