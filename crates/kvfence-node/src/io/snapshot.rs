@@ -116,7 +116,7 @@ fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus
             TenantStatus {
                 name: name.to_string(),
                 block_count: usage.block_count as u64,
-                used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
+                used_bytes: (usage.committed_bytes + usage.reserved_bytes - usage.deferred_bytes) as u64,
                 quota_bytes: node.state().store_context().get_quota(&name),
                 disk_bytes: disk.map(|_| disk_usages.get(&name).map_or(0, |usage| usage.record_bytes)),
                 disk_quota_bytes: node.state().store_context().get_disk_quota(&name),
