@@ -84,6 +84,17 @@ The count ends after 155 s instead of 240 s, and after 100 s for the last row. T
 In their last 20 s, the first four rows still grew by at most 5 GPU seconds, and the crash of 8 nodes by 43 to 60, on both commits.
 The busiest second used 55 to 61% of the CPUs, except for 89% in the first run of 49b462b.
 
+## Round trips of a hit
+
+`round_trips.rs` of the simulation counts one round trip for lookups and restores of 1 to 80 small blocks on 12 nodes. On real processes, `measure_link.py 20 --block-count 1`
+puts a round trip of 20 ms before one node. These runs alternated on three cores of a busy machine.
+
+| p50 in ms, one block of 2 MiB | 78f19f5 | e9098a9 |
+|---|---|---|
+| Lookup | 26.6, 20.5, 21.4 | 20.4, 26.2, 21.0 |
+| Restore | 28.5, 23.6, 23.9 | 21.9, 27.5, 25.1 |
+| Store | 51.2, 42.5, 45.8 | 43.5, 49.4, 45.8 |
+
 ## Without faults
 
 ```sh
