@@ -49,7 +49,7 @@ impl Table {
     }
 
     /// Returns a complete copy of `label` that `is_usable` accepts. If it was replaced since [`Self::remember_copy`],
-    /// its digests do not match.
+    /// its reader notices that.
     pub(crate) fn take_copy(&self, label: Label, is_usable: impl Fn(&Record) -> bool) -> Option<Slot> {
         let is_match = |Slot { record, .. }: &Slot| {
             record.label == label && record.phase == Phase::Valid && is_usable(record)

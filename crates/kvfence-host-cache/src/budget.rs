@@ -153,7 +153,7 @@ impl<'a> Budget<'a> {
         indexes: &[usize],
         thresholds: &[Priority],
     ) -> io::Result<usize> {
-        if indexes.is_empty() || !self.has_room(table, indexes)? {
+        if indexes.is_empty() || !self.has_room()? {
             return Ok(0);
         }
         let allocate_slot = |(&index, &threshold): (_, &Priority)| {
@@ -162,19 +162,12 @@ impl<'a> Budget<'a> {
         indexes.iter().zip(thresholds).map(allocate_slot).sum()
     }
 
-    /// Whether the directory stays within its limits if the slots `indexes` of `table`, which must be reserved, and
-    /// all other reserved slots get memory.
-    fn has_room(&self, table: &Table, indexes: &[usize]) -> io::Result<bool> {
+    /// Whether the directory stays within its limits if all reserved slots get memory.
+    fn has_room(&self) -> io::Result<bool> {
         // A reserved slot can lose its memory after its record was read, and a reservation can end with new memory
         // before it is seen. So the files are measured before and after the reservations.
         let Some(earlier_bytes) = self.measure_files()? else { return Ok(false) };
-        let reserved_bytes: u64 = self
-            .tables
-            .iter()
-            .map(|other| {
-                other.measure_reserved_bytes(if other.file.inode == table.file.inode { indexes } else { &[] })
-            })
-            .sum();
+        let reserved_bytes: u64 = self.tables.iter().map(|table| table.measure_reserved_bytes()).sum();
         let Some(later_bytes) = self.measure_files()? else { return Ok(false) };
         let allocated_bytes = earlier_bytes.max(later_bytes);
         let limit_bytes =

@@ -3,6 +3,9 @@
 //! A slot's descriptor has the names of its namespace, for rechecks, and then the digests of its pieces after the
 //! first, whose digest is in the record. A digest is seeded with the record's label and random claim id. So a reader
 //! recognizes every byte that this claim did not write, before it passes that byte on.
+//!
+//! Digests cost a fifth of a large block's read. Such a copy therefore has them only if an earlier writer of its slot
+//! could still write. Otherwise the reader checks after each piece that the slot has had no other claim.
 
 use std::sync::Arc;
 
@@ -21,7 +24,7 @@ impl Table {
     pub(crate) fn write_descriptor(&self, index: usize, namespace: &Namespace, digests: &[Digest]) -> bool {
         let mut bytes = vec![0; self.header.format.name_bytes.into()];
         let has_room = postcard::to_slice(&(&namespace.tenant, &namespace.model_version), &mut bytes).is_ok();
-        bytes.extend(digests[1..].as_flattened());
+        bytes.extend(digests.iter().skip(1).flatten());
         has_room && self.file.write_bytes(self.layout.get_descriptor_range(index).start, &bytes)
     }
 
@@ -35,8 +38,11 @@ impl Table {
         (hash_namespace(&namespace) == slot.record.label.get_namespace_hash()).then_some(namespace)
     }
 
-    /// Returns the digests of all pieces. For a block of one piece it makes no system call.
+    /// Returns the digests of all pieces, or none if the copy has none. For a block of one piece it makes no system call.
     pub(crate) fn read_digests(&self, slot: &Slot) -> Option<Vec<Digest>> {
+        if slot.record.first_digest == 0 {
+            return Some(Vec::new());
+        }
         let format = self.header.format;
         let mut digests = vec![slot.record.first_digest.to_le_bytes(); 1 + format.count_later_pieces()];
         let offset = self.layout.get_descriptor_range(slot.index).start + usize::from(format.name_bytes);

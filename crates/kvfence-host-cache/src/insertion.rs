@@ -23,8 +23,8 @@ pub struct Insertion {
     namespace: Namespace,
     /// Those of the complete pieces.
     digests: Vec<Digest>,
-    /// Has the bytes of the incomplete piece.
-    hasher: XxHash3_64,
+    /// Has the bytes of the incomplete piece. It is `None` if the copy needs no digests.
+    hasher: Option<XxHash3_64>,
     /// `None` once the insertion has failed.
     written_bytes: Option<usize>,
     is_published: bool,
@@ -46,6 +46,8 @@ impl Insertion {
         };
         let deadline_ms = deadline_ms.min(record.deadline_ms);
         let claim = table.claim_slot(victim, Record { phase: Phase::Writing, deadline_ms, ..record })?;
+        // For a block of one piece, the digest saves the reader a system call.
+        let needs_digests = namespace.block_bytes <= PIECE_BYTES || table.may_be_reserved(claim.index);
         Some(Self {
             directory: directory.clone(),
             table: table.clone(),
@@ -53,7 +55,7 @@ impl Insertion {
             record,
             namespace: namespace.clone(),
             digests: Vec::new(),
-            hasher: XxHash3_64::with_seed(compute_seed(&record, 0)),
+            hasher: needs_digests.then(|| XxHash3_64::with_seed(compute_seed(&record, 0))),
             written_bytes: Some(0),
             is_published: false,
         })
@@ -69,16 +71,14 @@ impl Insertion {
         while let Some(start) = self.written_bytes.filter(|_| !bytes.is_empty()) {
             let part;
             (part, bytes) = bytes.split_at(bytes.len().min(PIECE_BYTES - start % PIECE_BYTES));
-            self.hasher.write(part);
             // If this process stops and the slot is erased, the write gives it memory again.
             let result = self.table.run_reserved(&[self.claim.index], || self.write_piece(start, part));
             self.written_bytes = result.ok().flatten();
-            if self
-                .written_bytes
-                .is_some_and(|end| end % PIECE_BYTES == 0 || end == self.namespace.block_bytes)
-            {
-                self.digests.push(self.hasher.finish().to_le_bytes());
-                self.hasher = XxHash3_64::with_seed(compute_seed(&self.record, self.digests.len()));
+            let (Some(hasher), end) = (&mut self.hasher, start + part.len()) else { continue };
+            hasher.write(part);
+            if end % PIECE_BYTES == 0 || end == self.namespace.block_bytes {
+                self.digests.push(hasher.finish().to_le_bytes());
+                *hasher = XxHash3_64::with_seed(compute_seed(&self.record, self.digests.len()));
             }
         }
     }
@@ -119,7 +119,7 @@ impl Drop for Insertion {
             && self.has_claim()
             && self.table.write_descriptor(index, &self.namespace, &self.digests)
         {
-            let first_digest = u64::from_le_bytes(self.digests[0]);
+            let first_digest = self.digests.first().map_or(0, |digest| u64::from_le_bytes(*digest));
             self.table.update_slot(index, Record { first_digest, ..self.record });
         } else {
             self.table.invalidate_slot(&self.claim);

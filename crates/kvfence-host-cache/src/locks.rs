@@ -26,10 +26,10 @@ pub(crate) fn set_lock(file: &File, range: Range<u64>, lock_type: libc::c_int) -
 }
 
 /// Returns the part of `range` that some lock of another descriptor covers.
-pub(crate) fn find_lock(file: &File, range: Range<u64>) -> Option<Range<u64>> {
-    let lock = run_command(file, libc::F_OFD_GETLK, &range, libc::F_WRLCK).ok()?;
+pub(crate) fn find_lock(file: &File, range: Range<u64>) -> io::Result<Option<Range<u64>>> {
+    let lock = run_command(file, libc::F_OFD_GETLK, &range, libc::F_WRLCK)?;
     // A length of 0 means a lock without an end.
     let end = if lock.l_len == 0 { range.end } else { lock.l_start as u64 + lock.l_len as u64 };
-    (libc::c_int::from(lock.l_type) != libc::F_UNLCK)
-        .then(|| range.start.max(lock.l_start as u64)..range.end.min(end))
+    let is_locked = libc::c_int::from(lock.l_type) != libc::F_UNLCK;
+    Ok(is_locked.then(|| range.start.max(lock.l_start as u64)..range.end.min(end)))
 }

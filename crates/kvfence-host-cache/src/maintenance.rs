@@ -214,8 +214,7 @@ impl Maintenance {
         budget.limit_bytes = budget.limit_bytes.min(memory.limit_bytes);
         let headroom_bytes = budget.limit_bytes.saturating_sub(budget.allocated_bytes);
         let (mut has_allocated, mut is_short) = (false, headroom_bytes == 0);
-        let reservations: Vec<_> =
-            self.tables.iter().map(|table| table.measure_reserved_bytes(&[])).collect();
+        let reservations: Vec<_> = self.tables.iter().map(|table| table.measure_reserved_bytes()).collect();
         let reserved_bytes: u64 = reservations.iter().sum();
         for (table, own_bytes) in
             self.tables.iter().zip(reservations).filter(|(table, _)| table.is_used_locally.load(Relaxed))

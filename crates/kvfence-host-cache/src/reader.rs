@@ -33,8 +33,8 @@ impl Reader {
     /// Passes the copy to `consume`, in order and in pieces, until that returns false or the copy is gone. Returns
     /// whether the whole block was consumed. `consume` must not read another copy.
     ///
-    /// Each piece has the digest that the copy's writer recorded, so it is never bytes of another block or namespace.
-    /// The caller must still verify the owner's checksum.
+    /// The pieces are never bytes of another block or namespace. They can be damaged, so the caller must verify
+    /// the owner's checksum.
     pub fn read(&self, mut consume: impl FnMut(&[u8]) -> bool) -> bool {
         let Self { directory, table, slot } = self;
         if directory.is_inherited() {
@@ -45,12 +45,14 @@ impl Reader {
             (table.layout.get_slot_range(slot.index).start, table.header.format.block_bytes);
         BUFFER.with_borrow_mut(|buffer| {
             let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % BUFFER_ALIGNMENT;
-            digests.iter().enumerate().all(|(piece_index, digest)| {
-                let offset = piece_index * PIECE_BYTES;
+            (0..block_bytes).step_by(PIECE_BYTES).enumerate().all(|(piece_index, offset)| {
                 let piece = &mut buffer[padding_bytes..][..PIECE_BYTES.min(block_bytes - offset)];
                 if !table.file.read_bytes(start + offset, piece) {
                     return false;
                 }
+                let Some(digest) = digests.get(piece_index) else {
+                    return table.reread_slot(slot).is_some() && consume(piece);
+                };
                 let seed = compute_seed(&slot.record, piece_index);
                 if XxHash3_64::oneshot_with_seed(seed, piece).to_le_bytes() != *digest {
                     self.discard();

@@ -95,7 +95,7 @@ pub(crate) struct Record {
     pub(crate) deadline_ms: u64,
     /// Until when the copy outranks the unprotected ones, whatever their popularity.
     pub(crate) protected_until_ms: u64,
-    /// The digest of the first piece of a complete copy.
+    /// The digest of the first piece of a complete copy, or 0 if it has no digests.
     pub(crate) first_digest: u64,
 }
 

@@ -57,7 +57,7 @@ impl SharedFile {
         Self { path, inode, descriptor: OnceLock::new(), thread_lock: Mutex::new(()) }
     }
 
-    fn open(&self) -> io::Result<File> {
+    pub(crate) fn open(&self) -> io::Result<File> {
         let (file, metadata) = open_file(&self.path)?;
         if metadata.ino() == self.inode { Ok(file) } else { Err(io::ErrorKind::NotFound.into()) }
     }

@@ -1,7 +1,7 @@
 //! One cache file: its counters, and the records of its slots.
 //!
 //! Nothing here waits for another process, except in the kernel for one of its writes. A process that resumes after it
-//! lost a claim can still store into the slot. That costs a miss, because readers verify the digest of each piece.
+//! lost a claim can still store into the slot. That costs a miss, because the new copy then has digests.
 
 use std::collections::HashMap;
 use std::io;

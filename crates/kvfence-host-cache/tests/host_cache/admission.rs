@@ -120,12 +120,14 @@ fn cached_small_block_takes_three_reads_and_no_write() {
 
 #[test]
 fn copy_that_another_tenant_replaces_after_its_lookup_is_a_miss() {
-    let directory = create_directory();
-    let mut settings = create_settings(directory.path(), 48 << 10);
-    settings.timing.sweep_interval = Duration::from_secs(600);
-    let (cache, block) = (open_cache(&settings), Block::new("a", 32 << 10, 1, 1));
-    admit_block(&cache, &block);
-    assert!(cache.has_copy(block.get_cache_key()));
-    admit_block(&cache, &Block::new("b", 32 << 10, 1, 2));
-    assert_eq!(block.read_and_inspect(&cache, |_| panic!("the reader got a piece")), None);
+    for block_bytes in [32 << 10, 300 << 10] {
+        let directory = create_directory();
+        let mut settings = create_settings(directory.path(), block_bytes * 3 / 2);
+        settings.timing.sweep_interval = Duration::from_secs(600);
+        let (cache, block) = (open_cache(&settings), Block::new("a", block_bytes, 1, 1));
+        admit_block(&cache, &block);
+        assert!(cache.has_copy(block.get_cache_key()));
+        admit_block(&cache, &Block::new("b", block_bytes, 1, 2));
+        assert_eq!(block.read_and_inspect(&cache, |_| panic!("the reader got a piece")), None);
+    }
 }

@@ -1,6 +1,7 @@
 //! Files that are damaged, truncated, removed or not the cache's own.
 
 use std::fs::{self, File, Permissions};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -94,16 +95,26 @@ fn no_flipped_bit_in_the_index_postpones_the_maximum_age() {
     }
 }
 
-/// A writer that was stopped between the check of its claim and its write has this effect.
+#[allow(unsafe_code, reason = "rustix has no locks of open file descriptions")]
+fn reserve_first_slot(file: &File) {
+    let lock = libc::flock { l_type: libc::F_RDLCK as _, l_whence: 0, l_start: 0, l_len: 1, l_pid: 0 };
+    // SAFETY: the descriptor is open, and this command only reads `lock`.
+    assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) }, 0);
+}
+
+/// Acts as a writer that is stopped between the check of its claim and its write, and so has slot 0 reserved.
 #[test]
 fn byte_of_another_tenant_in_a_slot_never_reaches_the_reader() {
     let directory = create_directory();
     let (cache, blocks) =
         (open_cache(&create_settings(directory.path(), MIB)), create_blocks("a", 600 << 10, 1, 1));
     let (expected, foreign_byte) = (blocks[0].generate_bytes(), Block::new("b", 1, 0, 1).get_tenant_bits());
+    fill_cache(&cache, &blocks);
+    blocks[0].discard(&cache);
+    let file = File::options().read(true).write(true).open(&list_files(directory.path())[0]).unwrap();
+    reserve_first_slot(&file);
     for distance_from_end in [1, 300 << 10, 600 << 10] {
         fill_cache(&cache, &blocks);
-        let file = File::options().write(true).open(&list_files(directory.path())[0]).unwrap();
         file.write_all_at(&[foreign_byte], file.metadata().unwrap().len() - distance_from_end).unwrap();
         let mut bytes = Vec::new();
         assert_eq!(blocks[0].read_and_inspect(&cache, |piece| bytes.extend(piece)), None);
