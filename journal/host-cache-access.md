@@ -1,5 +1,7 @@
 # A host cache without a mapping
 
+> **Partly replaced:** [host-cache-sharing.md](host-cache-sharing.md) replaces the growth lock, and [host-cache-admission.md](host-cache-admission.md) the writes of the I/O threads.
+
 ## Problem
 
 Release 0.2.0 mapped each cache file at its full capacity and recovered from SIGBUS in a handler. The handler killed a program that

@@ -1,6 +1,6 @@
 # Host cache
 
-> **Partly replaced:** [host-cache-access.md](host-cache-access.md) replaces the mapping, the signal handler and the claims of rechecks, and [host-cache-policy.md](host-cache-policy.md) extends the choice of victims. Commit a434820 has this design.
+> **Partly replaced:** [host-cache-access.md](host-cache-access.md) replaces the mapping, the signal handler and the claims of rechecks, and [host-cache-policy.md](host-cache-policy.md) extends the choice of victims. [host-cache-sharing.md](host-cache-sharing.md) replaces the file for each namespace. Commit a434820 has this design.
 
 ## Problem
 

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use super::procfs::sum_allocated_bytes;
 
-/// A process allocates at most an eighth of the cache, and at most this much, before it measures the directory again.
+/// A process allocates at most an eighth of the cache, and at most this much, in one round.
 const MAX_STEP_BYTES: u64 = 16 << 20;
 /// An excess must end within this many samples, which span two of the cache's sweeps.
 const EXCESS_SAMPLE_COUNT: usize = 9;
