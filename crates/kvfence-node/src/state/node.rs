@@ -55,8 +55,9 @@ pub struct NodeState {
     load_shedders: Vec<LoadShedder>,
     registration: RwLock<Registration>,
     ring_change_count: AtomicU64,
-    /// A drain that is short of time leaves no bandwidth for clients' gets of larger blocks.
-    max_read_block_bytes: AtomicU64,
+    /// The bytes that the link can carry in time for each block that a drain has yet to move; `u64::MAX` without one.
+    drain_bytes_per_block: AtomicU64,
+    mean_block_bytes: AtomicU64,
 }
 
 impl NodeState {
@@ -76,7 +77,8 @@ impl NodeState {
             load_shedders: (0..thread_count).map(|_| LoadShedder::default()).collect(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),
-            max_read_block_bytes: AtomicU64::new(u64::MAX),
+            drain_bytes_per_block: AtomicU64::new(u64::MAX),
+            mean_block_bytes: AtomicU64::new(0),
         })
     }
 
@@ -164,7 +166,7 @@ impl NodeState {
         self.handover_waker.get().inspect(|waker| waker.wake_by_ref());
     }
 
-    /// Returns `None` until the node should leave. Meanwhile it decides whether clients' gets may use the link.
+    /// Returns `None` until the node should leave. Meanwhile it decides how much of the link the moves need.
     pub fn poll_drain_end(&self, drain: &mut Drain, now: Timestamp) -> Option<DrainEnd> {
         let (progress, load) = (
             self.get_move_progress(),
@@ -175,14 +177,25 @@ impl NodeState {
         let limit_bytes =
             link_rate.map_or(u64::MAX, |rate| drain.compute_bytes_per_block(progress, rate, now));
         let usage = self.get_store().map(|store| store.get_usage()).unwrap_or_default();
-        let is_late = (usage.committed_bytes / usage.block_count.max(1)) as u64 > limit_bytes;
-        self.max_read_block_bytes.store(if is_late { 0 } else { limit_bytes }, Ordering::Relaxed);
+        self.mean_block_bytes
+            .store((usage.committed_bytes / usage.block_count.max(1)) as u64, Ordering::Relaxed);
+        self.drain_bytes_per_block.store(limit_bytes, Ordering::Relaxed);
+        self.scheduler.update(now, |scheduler, _| scheduler.set_move_demand(0.0));
+        self.reserve_link_for_drain(0, now);
         end
     }
 
-    /// Whether the node's drain needs the bandwidth that a client's get of blocks with `block_bytes` would take.
-    pub(crate) fn is_link_reserved_for_drain(&self, block_bytes: usize) -> bool {
-        block_bytes as u64 > self.max_read_block_bytes.load(Ordering::Relaxed)
+    /// Gives a drain's moves the share of the link that they need if their blocks have at least `block_bytes`. Returns
+    /// whether that is all of it.
+    pub(crate) fn reserve_link_for_drain(&self, block_bytes: usize, now: Timestamp) -> bool {
+        let limit_bytes = self.drain_bytes_per_block.load(Ordering::Relaxed);
+        if limit_bytes == u64::MAX {
+            return false;
+        }
+        let block_bytes = self.mean_block_bytes.load(Ordering::Relaxed).max(block_bytes as u64);
+        let demand = block_bytes as f64 / limit_bytes.max(1) as f64;
+        self.scheduler.update(now, |scheduler, _| scheduler.set_move_demand(demand));
+        demand >= 1.0
     }
 
     /// Returns the node's ring.

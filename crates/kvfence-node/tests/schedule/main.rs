@@ -432,6 +432,29 @@ fn moves_use_the_bandwidth_that_gets_leave_and_barely_delay_them() {
     assert!(busy_share >= 0.97 && p99_ms.max(wait_ms) <= 1.5 * base_ms);
 }
 
+#[test]
+fn moves_of_a_late_drain_get_their_fraction_of_an_overloaded_link_and_gets_the_rest() {
+    let mut model = create_measured_model(64);
+    model.scheduler.set_move_demand(0.6);
+    let offer = |model: &mut Model| {
+        model.offer_load("acme", 0..CONNECTION_COUNT / 2, model.link_rate);
+        model.offer_load("other", 0..CONNECTION_COUNT / 2, model.link_rate);
+        model.offer_load(MOVE_TENANT, CONNECTION_COUNT / 2..CONNECTION_COUNT, model.link_rate);
+    };
+    model.run(1.0, offer);
+    let gets = model.run(10.0, offer);
+    let [move_fraction, get_fraction] = [true, false].map(|is_move| {
+        let gets = gets.iter().filter(|get| {
+            (get.tenant == MOVE_TENANT) == is_move
+                && get.get_latency().is_some_and(|latency| latency <= Duration::from_secs(1))
+        });
+        gets.map(|get| get.decision.block_count as u64 * model.block_bytes).sum::<u64>() as f64
+            / 10.0
+            / model.link_rate
+    });
+    assert!(move_fraction > 0.7 && get_fraction > 0.15, "{move_fraction:.2} and {get_fraction:.2}");
+}
+
 fn open_remote_connection(scheduler: &mut Scheduler, host_index: u8) -> ConnectionId {
     let host = [10, 0, 0, host_index].into();
     scheduler.open_connection(Route { thread_index: 0, host, is_same_host: false, segment_bytes: 1448 })

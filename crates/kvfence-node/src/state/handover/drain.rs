@@ -11,8 +11,6 @@ use super::Progress;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A drain plans to end earlier than its timeout by that divided by this value.
 const SLACK_DIVISOR: u32 = 5;
-/// A drain plans with this share of its link's rate, because moves have few gets outstanding.
-const MOVE_RATE_SHARE: f64 = 0.5;
 
 /// Why a drain ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,8 +68,7 @@ impl Drain {
         (now >= deadline).then_some(end)
     }
 
-    /// Returns the bytes that the link can still carry in time for each block without a receipt. Reads have priority
-    /// over moves, so the node must refuse them while its blocks are larger.
+    /// Returns the bytes that the link can still carry in time for each block without a receipt.
     pub(crate) fn compute_bytes_per_block(
         &self,
         progress: Progress,
@@ -84,8 +81,7 @@ impl Drain {
         {
             return u64::MAX;
         }
-        let byte_count =
-            self.planned_end.duration_since(now).as_secs_f64() * link_bytes_per_second * MOVE_RATE_SHARE;
+        let byte_count = self.planned_end.duration_since(now).as_secs_f64() * link_bytes_per_second;
         byte_count as u64 / progress.required_count
     }
 

@@ -18,6 +18,12 @@ const MAX_THREAD_BACKLOG: Duration = Duration::from_millis(50);
 /// While the link has a limit, all clients test it at once. This many suffice, also if one has a slow link itself.
 const MAX_TRIAL_COUNT: usize = 2;
 
+/// Moves that need up to this fraction of the link take what gets leave. They have few gets outstanding, so they cannot
+/// count on catching up at a higher rate.
+const MAX_BACKGROUND_MOVE_FRACTION: f64 = 0.5;
+/// Gets that were admitted earlier keep the rest.
+const MAX_MOVE_FRACTION: f64 = 0.95;
+
 /// The payload that a get or a ping asks for.
 #[derive(Clone, Debug)]
 pub struct Demand {
@@ -160,6 +166,13 @@ impl Scheduler {
         Decision { wait, block_count, transfer }
     }
 
+    /// Sets the fraction of the link that a drain's moves need to end in time. If that is large, they are guaranteed it
+    /// and half of the rest, so that it shrinks.
+    pub fn set_move_demand(&mut self, fraction: f64) {
+        self.shares.move_fraction =
+            (fraction > MAX_BACKGROUND_MOVE_FRACTION).then(|| fraction.midpoint(1.0).min(MAX_MOVE_FRACTION));
+    }
+
     /// Whether the payload of a ping on `connection` would show nothing that the queued ones of others do not.
     pub fn has_enough_trials(&self, connection: ConnectionId) -> bool {
         let share = self.shares.find(&None);
@@ -248,6 +261,9 @@ impl Scheduler {
         // An estimate from an earlier saturation refuses nothing on an idle link, which may have become faster.
         if link.estimate_drain_time().is_zero() && !self.link.is_saturated(now) {
             link.bytes_per_second = self.configured_link_rate;
+        }
+        if let Some(fraction) = self.shares.move_fraction.filter(|_| share != Some(ShareId::MOVES)) {
+            link.bytes_per_second = link.bytes_per_second.map(|rate| rate * (1.0 - fraction));
         }
         Forecast { backlogs: [link, thread], competitor_count: self.shares.count_competitors(share) }
     }

@@ -88,13 +88,18 @@ impl Scheduler {
         if let (FlowState::Ready, [queue]) = (flow.state, &flow.queues[..])
             && queue.share != ShareId::MOVES
             && queue.byte_count < SMALL_TRANSFER_BYTES
-            && !self.link.is_window_full_without(self.move_bytes, now)
+            && !self.link.is_window_full_without(self.count_background_bytes(), now)
             && self.get_open_window(flow.host_index, now).is_some()
         {
             let transfer = queue.transfers[0].id;
             self.mark_inactive(connection);
             self.issue_grant(connection, transfer, now);
         }
+    }
+
+    /// Returns the bytes in the link's window that delay no get. Moves to a distant node would hold it for their round trip.
+    fn count_background_bytes(&self) -> u64 {
+        if self.shares.move_fraction.is_some() { 0 } else { self.move_bytes }
     }
 
     /// A grant that resumes needs only its thread. A new one also needs room in the windows.
@@ -106,8 +111,7 @@ impl Scheduler {
             let virtual_bytes = self.shares.get_virtual_bytes(flow.charged_share?);
             Some(Choice { virtual_bytes, transfer: grant.transfer, connection })
         });
-        // Moves to a distant node would hold the window for their round trip, so they delay no get.
-        if self.link.is_window_full_without(self.move_bytes, now) {
+        if self.link.is_window_full_without(self.count_background_bytes(), now) {
             return resuming.min();
         }
         let may_move = !self.link.is_window_full(now);

@@ -11,7 +11,8 @@ const MAX_REMEMBERED_COUNT: usize = 1024;
 /// Whose share a transfer uses. `None` is the share of all pings.
 pub type Tenant = Option<Arc<str>>;
 
-/// The share of all moves to other nodes, which gets only what the other shares leave. No tenant has this name.
+/// The share of all moves to other nodes, which gets only what the other shares leave unless a drain is short of
+/// time. No tenant has this name.
 pub const MOVE_TENANT: &str = "";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,12 +36,21 @@ pub(super) struct Shares {
     /// The highest start tag of any grant.
     virtual_bytes: u64,
     active_count: usize,
+    /// The fraction of the bytes that moves get at least, below 1.
+    pub(super) move_fraction: Option<f64>,
 }
 
 impl Default for Shares {
     fn default() -> Self {
         let shares = vec![Share::default()];
-        Self { ids: BTreeMap::new(), shares, free_ids: Vec::new(), virtual_bytes: 0, active_count: 0 }
+        Self {
+            ids: BTreeMap::new(),
+            shares,
+            free_ids: Vec::new(),
+            virtual_bytes: 0,
+            active_count: 0,
+            move_fraction: None,
+        }
     }
 }
 
@@ -90,12 +100,23 @@ impl Shares {
 
     /// The share with the lowest value goes first.
     pub(super) fn get_virtual_bytes(&self, id: ShareId) -> u64 {
-        if id == ShareId::MOVES { u64::MAX } else { self.shares[id.0].virtual_bytes }
+        if id == ShareId::MOVES && self.move_fraction.is_none() {
+            u64::MAX
+        } else {
+            self.shares[id.0].virtual_bytes
+        }
+    }
+
+    /// Returns the virtual bytes that `byte_count` bytes cost the share.
+    fn weigh_bytes(&self, id: ShareId, byte_count: u64) -> u64 {
+        let Some(fraction) = self.move_fraction.filter(|_| id == ShareId::MOVES) else { return byte_count };
+        (byte_count as f64 * (1.0 - fraction) / fraction) as u64
+            / self.count_competitors(Some(id)).max(1) as u64
     }
 
     /// Charges a grant of `byte_count` bytes. A full grant now has `grant_bytes`.
     pub(super) fn charge(&mut self, id: ShareId, byte_count: u64, grant_bytes: u64) {
-        let share = &mut self.shares[id.0];
+        let (byte_count, share) = (self.weigh_bytes(id, byte_count), &mut self.shares[id.0]);
         let start =
             share.virtual_bytes.max(self.virtual_bytes.saturating_sub(BURST_GRANT_COUNT * grant_bytes));
         share.virtual_bytes = start + byte_count;
@@ -104,7 +125,7 @@ impl Shares {
 
     /// Takes back the charge for `byte_count` bytes that a grant did not use.
     pub(super) fn refund(&mut self, id: ShareId, byte_count: u64) {
-        let share = &mut self.shares[id.0];
+        let (byte_count, share) = (self.weigh_bytes(id, byte_count), &mut self.shares[id.0]);
         share.virtual_bytes = share.virtual_bytes.saturating_sub(byte_count);
     }
 

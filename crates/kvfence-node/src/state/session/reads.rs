@@ -78,7 +78,8 @@ pub(super) fn admit_get(
         }
     }
     let present_count = indexes.len() + disk_indexes.len();
-    let may_queue = !transfers.is_full() && (is_move || !node.is_link_reserved_for_drain(block_bytes));
+    let is_link_reserved = node.reserve_link_for_drain(block_bytes, now);
+    let may_queue = !transfers.is_full() && (is_move || !is_link_reserved);
     let get = OpenGet::new(request_id, batch, (block_bytes, is_move), transfers.memory_bytes(), now);
     let demand = Demand {
         tenant: get.select_tenant(),

@@ -289,9 +289,8 @@ fn draining_node_refuses_reads_only_while_its_moves_need_the_link() {
 
 /// The moves need 53% of the link, so it could carry the read too.
 #[test]
-#[should_panic(expected = "known issue")]
 fn draining_node_serves_reads_with_the_rest_of_its_link() {
-    assert_eq!(admit_get_during_drain(21), [Admission::Queued], "known issue: the read is refused");
+    assert_eq!(admit_get_during_drain(21), [Admission::Queued]);
 }
 
 #[test]
