@@ -140,10 +140,8 @@ fn pause_of_four_of_seven_nodes_leaves_a_substitute_that_answers_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn pause_of_four_of_seven_nodes_leaves_an_idle_substitute() {
-    let result = store_during_pause_of_most_nodes(false, None);
-    assert_eq!(result, (Reason::Ok, true), "known issue: the store gets no substitute");
+    assert_eq!(store_during_pause_of_most_nodes(false, None), (Reason::Ok, true));
 }
 
 #[test]

@@ -100,8 +100,13 @@ impl Health {
     }
 
     /// See [`OverloadDetector::may_substitute`].
-    pub(super) fn may_substitute(&self, id: NodeId, now: Timestamp) -> bool {
+    pub(super) fn may_substitute(&self, id: NodeId, now: Timestamp) -> Option<bool> {
         self.overload.may_substitute(id, now)
+    }
+
+    /// See [`OverloadDetector::max_delay`].
+    pub(super) fn max_delay(&self) -> Duration {
+        self.overload.max_delay()
     }
 
     /// See [`OverloadDetector::record_delay`].

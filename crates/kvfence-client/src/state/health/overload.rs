@@ -47,13 +47,19 @@ impl OverloadDetector {
         self.record_delay(node, self.max_delay * DELAY_DIVISOR, now);
     }
 
-    /// Whether `node` may get the stores of another one. In an overload, it must have answered without a delay.
-    pub(super) fn may_substitute(&self, node: NodeId, now: Timestamp) -> bool {
-        !self.is_overloaded(now)
-            || self
-                .delay_seconds
-                .find_recent_cost(node, MAX_DELAY_AGE, now)
-                .is_some_and(|seconds| seconds < self.max_delay.as_secs_f64())
+    /// Whether `node` may get the stores of another one. In an overload, it must have answered without a delay, and
+    /// `None` means that it has not been asked lately.
+    pub(super) fn may_substitute(&self, node: NodeId, now: Timestamp) -> Option<bool> {
+        if !self.is_overloaded(now) {
+            return Some(true);
+        }
+        let seconds = self.delay_seconds.find_recent_cost(node, MAX_DELAY_AGE, now)?;
+        Some(seconds < self.max_delay.as_secs_f64())
+    }
+
+    /// A node that takes longer to answer is delayed.
+    pub(super) fn max_delay(&self) -> Duration {
+        self.max_delay
     }
 
     /// Whether several nodes have stalled recently, and over half of the nodes that were asked last are delayed.
@@ -94,7 +100,7 @@ mod tests {
         let (mut detector, now) = (OverloadDetector::new(STALL_TIMEOUT), Timestamp::ZERO);
         (0..4).for_each(|index| detector.record_stall(NodeId(index), now));
         (4..7).for_each(|index| detector.record_delay(NodeId(index), Duration::ZERO, now));
-        let substitutes = (0..8).filter(|&index| detector.may_substitute(NodeId(index), now));
+        let substitutes = (0..8).filter(|&index| detector.may_substitute(NodeId(index), now) == Some(true));
         assert_eq!(Vec::from_iter(substitutes), [4, 5, 6]);
     }
 }

@@ -63,6 +63,8 @@ struct Destination {
     keeps_anchor: bool,
     delayed_retry_count: u32,
     retries_at: Timestamp,
+    /// In an overload, a substitute must answer a ping by then.
+    pong_deadline: Option<Timestamp>,
 }
 
 impl Destination {
@@ -71,6 +73,17 @@ impl Destination {
         let targets = context.view.list_targets(Placement::new(&run_keys[0], &run_keys[self.anchor_offset]));
         self.delayed_retry_count < MAX_DELAYED_RETRY_COUNT
             && targets.iter().any(|node| self.rejections.get(node) == Some(&Reason::NoTarget))
+    }
+
+    /// Pings the substitute `node`, and sets when to look for its answer. Returns `false` once that would be late.
+    fn wait_for_pong(&mut self, node: NodeId, context: &mut Context) -> bool {
+        context.request_ping(node);
+        let deadline = *self.pong_deadline.get_or_insert(context.now + context.health.max_delay());
+        let is_waiting = context.now < deadline;
+        if is_waiting {
+            self.retries_at = deadline.min(context.now + MIN_RETRY_DELAY);
+        }
+        is_waiting
     }
 
     /// Returns the first target whose breaker is closed, or else the first that answers, and whether that is a
@@ -148,8 +161,13 @@ impl Reserver {
         let (node, failure) = match destination.choose_target(run_keys, context) {
             Ok((node, is_substitute)) => {
                 destination.is_substitute = is_substitute;
-                let is_shed = context.pool.is_shedding(node, context.now)
-                    || is_substitute && !context.health.may_substitute(node, context.now);
+                let is_allowed =
+                    if is_substitute { context.health.may_substitute(node, context.now) } else { Some(true) };
+                if is_allowed.is_none() && destination.wait_for_pong(node, context) {
+                    self.retries.insert((destination.retries_at, run_index));
+                    return self.handle_timeout(blocks, context);
+                }
+                let is_shed = context.pool.is_shedding(node, context.now) || is_allowed != Some(true);
                 (node, context.find_failure(node).or(is_shed.then_some(Reason::Overloaded)))
             }
             Err(_) if destination.has_lagging_target(run_keys, context) => {
