@@ -1,4 +1,4 @@
-Its failover and fallback are replaced by [the rule of location](block-location.md), and their code is in 78f19f5.
+Its failover and fallback are replaced by [the rule of location](block-location.md), and its judgement of slow links by [the nodes' statements](link-statements.md). Their code is in 78f19f5.
 
 # Circuit breaker, failover and fallback
 

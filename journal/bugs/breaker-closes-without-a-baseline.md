@@ -1,3 +1,5 @@
+Replaced by [the nodes' statements](../link-statements.md), because this fix kept healthy nodes avoided for 30 s. Its code is in 67673e6.
+
 # A breaker closed on a slow link, because its client had nothing to compare it with
 
 `every_node_fault_with_and_without_host_caches` failed after the redesign of the search: with one node at a twentieth of its rate and host caches on, 2 of 400 breakers closed again. Seeds 2, 3 and 4 had 2, 1 and 0.
