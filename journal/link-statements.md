@@ -34,7 +34,16 @@ The baseline of round trips stays, because a delay is a property of one route. S
 Simulated and scaled down to an eighth, with 48 nodes and 400 clients, one run each: `kvfence-simulation measure SCENARIO --node-gigabits 3.125 --client-gigabits 12.5 --block-bytes 256KiB --seconds 30 --settling-seconds 5 --seed 1 --compute-time-per-block 12ms`.
 Without a fault, p99 is 54 ms, and 25 ms with host caches. A crash recomputes 163 GPU seconds.
 
-RESULTS
+| One node's link | Host caches | p99 from 5 to 30 s in ms, 67673e6 | Now | Recomputation in GPU s, 67673e6 | Now |
+|---|---|---|---|---|---|
+| A twentieth | No | 114 | 50 | 254 | 180 |
+| A twentieth | Yes | 122 | 25 | 177 | 170 |
+| 1 MB/s | No | 213 | 49 | 199 | 190 |
+| 1 MB/s | Yes | 210 | 24 | 177 | 174 |
+| A quarter | No | 256 | 50 | 153 | 214 |
+| A quarter | Yes | 63 | 76 | 14 | 110 |
+
+These runs precede the client's window. **A very slow link still recomputes 4 to 17% more than a crash,** probably in the second in which the node refuses gets and still takes stores.
 
 A link of 1 MB/s takes longer in a ring of 16: p99 was 1 s from 5 to 12 s, and 51 ms from 10 to 20 s. The likely cause is that a notice waits behind the payload that its socket already has.
 
@@ -55,6 +64,7 @@ A link of 1 MB/s takes longer in a ring of 16: p99 was 1 s from 5 to 12 s, and 5
 - A single client host can overload a node without being refused, unless `--link-rate` is set. Its calls end at their deadline.
 - Three or more hosts whose own links are all full still look like a full link to a node without `--link-rate`.
 - A node at a quarter of its rate is now avoided once its gets are late. That costs the recomputation of a crash, where p99 was 2 to 3 times the usual with host caches.
+- When a busy node's round trip grew by 20 ms at once (16 nodes, no host caches), all clients avoided it, and had returned to the full hit rate 5 s later. With host caches none did.
 
 ## Two limits that went with it
 
