@@ -15,6 +15,9 @@ The two quorums trade against each other. The figures are calculated for 8 remov
 A lost node's keys move 2 s later than a removed one's, and a purge applies at once but returns only at the outage limit, or with `--old-nodes-stopped`. That follows the control plane's rule to delay only
 the return of a purge. Four votes would still let a minority of a ring of 9 empty it.
 
+The hit rate does not show the difference. After 16 of 48 real nodes were killed (`measure_large_cluster.py start --nodes 48 --clients 10`, three cores of a busy machine), it was 0.28, 0.33 to 0.38, 0.69 to 0.73 and 0.80
+in steps of 3 s. With two votes it was 0.28, 0.33, 0.69 to 0.73 and 0.80 to 0.81. Each had two runs.
+
 ## A node cannot survive the loss of more
 
 Let S be a node with fewer than half of its removers, and R its other removers, which are most of them.
