@@ -104,12 +104,14 @@ def test_lookup_also_refreshes_the_local_prefix(server):
         controller.mem_pool_host.kv_buffer.zero_()
         for index in (1, 2):
             backend.batch_set_v1([HASHES[index]], indices, SimpleNamespace(prefix_keys=HASHES[:index]))
-        calls, submit_lookup = [], backend._client.submit_lookup
+        calls, modes, submit_lookup = [], [], backend._client.submit_lookup
 
         def record_lookup(*arguments, **keywords):
             calls.append(submit_lookup(*arguments, **keywords))
+            modes.append(keywords.get("mode", "reported"))
             return calls[-1]
 
         with mock.patch.object(backend, "_client", mock.Mock(submit_lookup=record_lookup)):
             assert backend.batch_exists(HASHES[2:3], SimpleNamespace(prefix_keys=HASHES[:2])) == 1
     assert [list(each.result().statuses) for each in calls] == [["hit"], ["miss", "hit"]]
+    assert modes == ["reported", "unreported"]

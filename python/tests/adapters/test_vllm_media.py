@@ -94,7 +94,7 @@ def test_preprocessed_features_are_rejected(create_config):
 
 
 @pytest.mark.parametrize("route", ROUTES)
-@pytest.mark.parametrize("front_end", ["python", "rust", "auto", "grpc"])
+@pytest.mark.parametrize("front_end", ["python", "rust", "auto", "grpc", "unknown"])
 def test_only_text_uses_the_cache_behind_a_front_end_without_the_hooks(
     create_config, monkeypatch, route, front_end
 ):
@@ -107,6 +107,8 @@ def test_only_text_uses_the_cache_behind_a_front_end_without_the_hooks(
     if front_end == "auto" and not setup.HAS_OFFLOADING:
         pytest.skip("vLLM 0.33 has no such value")
     config = (serve_grpc if front_end == "grpc" else create_config)(route)
+    if front_end == "unknown":
+        del config.model_config._kvfence_marker
     for expected_tokens in (0, 2 * BLOCK_TOKENS):
         with Engine(config) as engine:
             remove_encoder(engine)

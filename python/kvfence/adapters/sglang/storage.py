@@ -137,7 +137,8 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
             prefix = Chain(chain.hashes[: chain.start], 0)
             pools = [self._pools[transfer.name] for transfer in transfers]
             for call in [
-                self._client.submit_lookup(each.derive_keys(prefix), allow_holes=True) for each in pools
+                self._client.submit_lookup(each.derive_keys(prefix), allow_holes=True, mode="unreported")
+                for each in pools
             ]:
                 call.result()
         common_lengths = set(range(1, len(keys) + 1))
