@@ -181,13 +181,21 @@ def compute_bound(
     residual = _MARGIN * rank_count * (embedding_norm + sum(each.max_residual for each in bounds))
     if config.get("hc_mult"):
         # vLLM projects the residual streams before it normalizes them. The result enters a sigmoid.
-        residual *= max(each.get_gain() for each in all_layers if each.matrices)
+        mixers = [each for layer in layers.values() for name, each in layer.matrices if _is_mixer(name)]
+        if not mixers:
+            raise UnboundedError("hc_mult is set, but no layer has a matrix that mixes the residual streams")
+        residual *= max(1, *(each.frobenius_norm for each in mixers))
     residual *= outer_modules.get_gain() if outer_modules.matrices else 1
     values = [residual, *outer_modules.norm_outputs.values(), *(_MARGIN * each.max_value for each in bounds)]
     # An infinite variance makes the output of an RMSNorm zero, but that of a LayerNorm NaN.
     if any(each.has_layer_norm for each in all_layers):
         values.append(residual * residual)
     return Bound(max(values), residual)
+
+
+def _is_mixer(module_name: str) -> bool:
+    """In vLLM, a decoder layer itself holds the matrices that mix the residual streams."""
+    return module_name in ("", "mtp_block") or module_name.endswith("_hc")
 
 
 def _bound_attention_and_mlp(layer: _Layer, config: Mapping[str, Any], input_norm: float | None) -> Bound:

@@ -17,6 +17,8 @@ _SIZES |= {"num_attention_heads": 4, "num_key_value_heads": 2, "head_dim": 64, "
 _SIZES |= {"pad_token_id": 0, "bos_token_id": 1, "eos_token_id": 2, "max_position_embeddings": 4096}
 _EXPERTS = {"num_experts_per_tok": 2, "moe_intermediate_size": 64}
 _LATENT = _EXPERTS | {"num_key_value_heads": 4, "n_routed_experts": 4, "n_group": 1, "topk_group": 1}
+# Published configurations have these fields, which only vLLM reads.
+_BIASED_ROUTER = {"topk_method": "noaux_tc", "scoring_func": "sigmoid"}
 _WINDOW = {"sliding_window": 100, "layer_types": ["sliding_attention", "full_attention"]}
 # The queries are scaled from position 256 on.
 _YARN = {"rope_type": "yarn", "factor": 16.0, "original_max_position_embeddings": 256, "rope_theta": 1e4}
@@ -70,6 +72,11 @@ class Family:
         """Return the language model alone, without an output head."""
         torch.manual_seed(1)
         return transformers.AutoModel.from_config(self.create_config(**fields)).eval()
+
+    def save_gpu_model(self, directory: Path) -> None:
+        """vLLM reads only the configuration. The weights determine the identity."""
+        self.create_text_model().save_pretrained(directory)
+        self.create_config(architectures=[self.architecture], dtype="bfloat16").save_pretrained(directory)
 
     def save_model(self, directory: Path) -> None:
         self.create_model().bfloat16().save_pretrained(directory)
@@ -159,8 +166,38 @@ _MISTRAL_NAMES |= {
 _MISTRAL_NAMES |= {r"\.(\w+)_proj": r".w\1", "a_layernorm": "a_norm"}
 _MISTRAL4 = _LATENT | {"q_lora_rank": 64, "head_dim": 128}
 _MISTRAL4["rope_parameters"] = _YARN | {"partial_rotary_factor": 0.5}
+_LINEAR = {"layer_types": ["linear_attention", "full_attention"], "linear_num_key_heads": 2}
+_LINEAR |= {"linear_num_value_heads": 2, "linear_key_head_dim": 64, "linear_value_head_dim": 64}
+_NEMOTRON = {"layers_block_type": ["mamba", "attention"], "mamba_num_heads": 4, "mamba_head_dim": 64}
+_NEMOTRON |= {"n_groups": 1, "ssm_state_size": 64, "chunk_size": 64}
 FAMILIES = {
-    "gemma3": Family("gemma3", _WINDOW, _VISION | {"image_size": 64, "patch_size": 4}),
+    "deepseek_v3": Family(
+        "deepseek_v3", _LATENT | _BIASED_ROUTER | {"q_lora_rank": 64, "first_k_dense_replace": 1}
+    ),
+    "glm4_moe": Family("glm4_moe", _LATENT | {"first_k_dense_replace": 1}),
+    "gpt_oss": Family("gpt_oss", _WINDOW | {"num_local_experts": 4, "num_experts_per_tok": 2}),
+    "llama": Family("llama"),
+    "minimax_m2": Family(
+        "minimax_m2",
+        {
+            "rotary_dim": 32,
+            "scoring_func": "sigmoid",
+            "use_routing_bias": True,
+            "num_local_experts": 4,
+            "num_experts_per_tok": 2,
+        },
+    ),
+    "nemotron_h": Family("nemotron_h", _NEMOTRON),
+    "qwen3_next": Family(
+        "qwen3_next", _LINEAR | _EXPERTS | {"num_experts": 4, "shared_expert_intermediate_size": 64}
+    ),
+    "qwen3_moe": Family("qwen3_moe", _EXPERTS | {"num_experts": 4}),
+    "gemma3": Family(
+        "gemma3",
+        _WINDOW,
+        _VISION | {"image_size": 64, "patch_size": 4},
+        weight_names={r"^vision_tower": "vision_tower.vision_model"},
+    ),
     "gemma4": Family(
         "gemma4_text",
         _WINDOW
@@ -170,8 +207,8 @@ FAMILIES = {
     ),
     "llama4": Family(
         "llama4_text",
-        {"num_hidden_layers": 4, "intermediate_size_mlp": 128, "num_local_experts": 4, "moe_layers": []}
-        | {"interleave_moe_layer_step": 0, "attention_chunk_size": 384, "floor_scale": 128},
+        {"num_hidden_layers": 4, "intermediate_size_mlp": 128, "num_local_experts": 4}
+        | {"interleave_moe_layer_step": 2, "attention_chunk_size": 384, "floor_scale": 128},
     ),
     "ministral3": Family("ministral3", {"rope_parameters": _YARN}),
     "ministral3_native": Family("ministral3", weight_names=_MISTRAL_NAMES, parameters=_MISTRAL_PARAMETERS),
@@ -231,8 +268,7 @@ _QWEN4 |= {"indexer_compress_ratio": 4, "head_dim": 128, "output_gate_type": "si
 _QWEN4 |= {"ple_layer_ids": [1], "ple_embed_dim": 128, "ngram_vocab_size_base": 1000, "split_ngram_parts": 1}
 # The last fields of these two are in the published configurations, and only vLLM reads them.
 _GLM5_NEXT = _SPARSE | _HYBRID | {"head_dim": 0, "mlp_layer_types": ["dense", "sparse"], "index_kpool": 4}
-_GLM5_NEXT |= {"mhc": True, "mla_use_nope": True, "scoring_func": "sigmoid", "topk_method": "noaux_tc"}
-_GLM5_NEXT |= {"indexer_rope_interleave": True}
+_GLM5_NEXT |= _BIASED_ROUTER | {"mhc": True, "mla_use_nope": True, "indexer_rope_interleave": True}
 _KIMI = {"layer_types": ["linear_attention", "full_attention"], "linear_num_heads": 2, "num_experts": 4}
 _KIMI |= {"num_experts_per_token": 2, "moe_intermediate_size": 64, "num_key_value_heads": 4}
 _KIMI |= {"mla_use_nope": True, "first_k_dense_replace": 1}
@@ -247,7 +283,7 @@ GPU_FAMILIES = {
     "deepseek_v32": Family("deepseek_v32", _SPARSE, architecture="DeepseekV32ForCausalLM"),
     "deepseek_v32_fp8": Family(
         "deepseek_v32",
-        _SPARSE | {"moe_intermediate_size": 128, "topk_method": "noaux_tc", "scoring_func": "sigmoid"},
+        _SPARSE | _BIASED_ROUTER | {"moe_intermediate_size": 128},
         engine_arguments={
             "kv_cache_dtype": "fp8_ds_mla",
             "hf_overrides": {"quantization_config": _BLOCK_FP8},
@@ -263,6 +299,23 @@ GPU_FAMILIES = {
     "kimi_linear": Family("kimi_linear", _KIMI, architecture="KimiLinearForCausalLM"),
     "minimax_m3": Family("minimax_m3_vl_text", _MINIMAX, architecture="MiniMaxM3SparseForCausalLM"),
     "qwen4": Family("qwen4_exp_text", _QWEN4, architecture="Qwen4ExpForCausalLM"),
+}
+# With the number formats and the routers of the published model.
+_DEEPSEEK_V4 = Family(
+    "deepseek_v4",
+    FAMILIES["deepseek_v4"].fields
+    | {"mlp_layer_types": ["hash_moe", "moe", "moe"], "topk_method": "noaux_tc", "expert_dtype": "fp4"},
+    engine_arguments={
+        "kv_cache_dtype": "fp8",
+        "hf_overrides": {"quantization_config": _BLOCK_FP8 | {"scale_fmt": "ue8m0"}},
+    },
+    architecture="DeepseekV4ForCausalLM",
+)
+# The families with compressed states, each with little more than the fewest pages that vLLM permits.
+DIGEST_FAMILIES = {
+    "deepseek_v4": (_DEEPSEEK_V4, 280),
+    "glm5_next": (GPU_FAMILIES["glm5_next"], 13),
+    "qwen4": (GPU_FAMILIES["qwen4"], 27),
 }
 
 

@@ -20,7 +20,7 @@ class LayerPages:
 
     name: str
     spec: Any
-    manager_class: type
+    manager_config: Any
     tensor: Any
     page_ids: list[int]
 
@@ -37,7 +37,7 @@ def run_forward(model: Any, layers: list[LayerPages], tokens: list[int], start: 
         cache = _read_cache(model, layers, tokens[:start]) if start else None
         output = model(torch.tensor([tokens[start:end]]), past_key_values=cache, use_cache=True)
         for layer, state, ring in _pair_layers(layers, output.past_key_values):
-            if issubclass(layer.manager_class, MambaManager):
+            if issubclass(layer.manager_config.manager_cls, MambaManager):
                 for page, tensor in _pair_recurrent_states(layer, state, end):
                     page.copy_(tensor)
             elif layer.spec.cache_role == "indexer":
@@ -54,7 +54,7 @@ def _read_cache(model: Any, layers: list[LayerPages], prefix: list[int]) -> Any:
     if hasattr(cache, "position_ids"):
         cache.position_ids = torch.arange(count).expand(*cache.position_ids.shape[:-1], -1)
     for layer, state, ring in _pair_layers(layers, cache):
-        if issubclass(layer.manager_class, MambaManager):
+        if issubclass(layer.manager_config.manager_cls, MambaManager):
             for page, tensor in _pair_recurrent_states(layer, state, count):
                 tensor.copy_(page)
             if layer.name.endswith("ple"):
@@ -71,11 +71,13 @@ def _read_cache(model: Any, layers: list[LayerPages], prefix: list[int]) -> Any:
 
 def _pair_layers(layers: list[LayerPages], cache: Any) -> list[tuple[LayerPages, Any, LayerPages | None]]:
     """Return each layer with its state in `cache`, and with the ring buffer of the same decoder layer."""
-    rings = {_get_index(each): each for each in layers if each.manager_class is CircularBufferManager}
+    rings = {
+        _get_index(each): each for each in layers if each.manager_config.manager_cls is CircularBufferManager
+    }
     return [
         (each, cache.layers[_get_index(each)], rings.get(_get_index(each)))
         for each in layers
-        if each.manager_class is not CircularBufferManager
+        if each.manager_config.manager_cls is not CircularBufferManager
     ]
 
 

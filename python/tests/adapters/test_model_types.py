@@ -13,7 +13,9 @@ from model_families import create_text_model, has_implementation
 from models import FIELDS_BY_MODEL_TYPE, create_model
 
 ORIGINAL_LENGTH = {"factor": 4.0, "original_max_position_embeddings": 32}
-SMALL_BUDGETS = {"deepseek_v4": {"index_topk": 32}}
+# With few heads, many of an indexer's scores are 0, and `topk` breaks such ties by the length of its input.
+INDEXER_FIELDS = {"deepseek_v4": {"index_topk": 32}}
+INDEXER_FIELDS |= {f"qwen4_{each}_text": {"indexer_n_heads": 32} for each in ("exp", "moe")}
 ACCEPTED_ROPE = [
     {"rope_type": "linear", "factor": 4.0},
     {"rope_type": "proportional", "partial_rotary_factor": 0.5},
@@ -52,7 +54,7 @@ def test_accepted_model_type_does_not_depend_on_later_tokens(model_type: str) ->
 @pytest.mark.parametrize("model_type", sorted(filter(has_implementation, VLLM_MODEL_TYPES - MODEL_TYPES)))
 def test_type_that_only_vllm_accepts_does_not_depend_on_later_tokens(model_type: str) -> None:
     """Both prompts exceed each indexer's budget and the original context of each RoPE scaling."""
-    model = create_text_model(model_type, initializer_range=0.05, **SMALL_BUDGETS.get(model_type, {}))
+    model = create_text_model(model_type, initializer_range=0.05, **INDEXER_FIELDS.get(model_type, {}))
     assert is_prefix_independent(model, 259, 330)
     refusals = Refusals("vLLM")
     refusals.require_model(model.config.to_dict())

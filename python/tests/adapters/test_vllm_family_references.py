@@ -14,7 +14,7 @@ from vllm_driver import has_cpu_kernels, has_offloading
 if not (has_cpu_kernels() and has_offloading()):
     pytest.skip("no CPU build of vLLM 0.36 is installed", allow_module_level=True)
 
-from model_families import GPU_FAMILIES
+from model_families import DIGEST_FAMILIES, GPU_FAMILIES
 
 
 @pytest.fixture(scope="module")
@@ -41,3 +41,19 @@ def test_second_process_computes_the_same_logits(results, name):
     assert len(zeroed_runs) >= 2
     for layer_name, (hit_tokens, logits) in zeroed_runs.items():
         assert (hit_tokens, logits != cold_runs[0][1]) == (hits[0][0], True), layer_name
+
+
+@pytest.fixture(scope="module")
+def workload_counts(cluster, tmp_path_factory):
+    directory, script = tmp_path_factory.mktemp("models"), Path(__file__).with_name("vllm_digest_engine.py")
+    arguments = [directory, ",".join(cluster.seeds), "digest-engines"]
+    subprocess.run([sys.executable, script, *arguments], check=True, timeout=580)
+    return pickle.loads((directory / "counts.pickle").read_bytes())
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("name", list(DIGEST_FAMILIES))
+def test_random_workloads_read_only_correct_state(workload_counts, name):
+    counts = workload_counts[name]
+    assert not isinstance(counts, str), counts
+    assert counts["hit_tokens"] > 4000

@@ -7,6 +7,7 @@ It writes each family's results, or its exception, to DIRECTORY/ROLE.pickle.
 import vllm_mock_gpu
 
 # isort: split
+import functools
 import pickle
 import sys
 import traceback
@@ -25,15 +26,13 @@ from vllm_simulation import Engine, create_prompt
 
 from kvfence.adapters.vllm.cache_plan import create_empty_model, plan_caches
 
-PAGE_COUNT = 40
-
 
 class ReferenceEngine(Engine):
-    def __init__(self, config, reference):
+    def __init__(self, config, reference, page_count=40, **arguments):
         self.reference, self.logits = reference, []
         # The layers whose pages the next hit finds zeroed.
         self.zeroed_names = []
-        super().__init__(config, page_count=PAGE_COUNT)
+        super().__init__(config, page_count=page_count, **arguments)
 
     def _create_workers(self, _, page_count, __):
         config = self.config
@@ -78,7 +77,7 @@ class ReferenceEngine(Engine):
         start = end - plan.num_scheduled_tokens[request_id]
         page_tables = self.scheduler.kv_cache_manager.get_block_ids(request_id)
         layers = [
-            LayerPages(name, spec, group.manager_cls, self.tensors[name], page_ids)
+            LayerPages(name, spec, group.manager_config, self.tensors[name], page_ids)
             for group, page_ids in zip(self.worker_config.kv_cache_groups, page_tables, strict=True)
             for name, spec in group.kv_cache_specs.items()
         ]
@@ -87,11 +86,25 @@ class ReferenceEngine(Engine):
             for layer in layers:
                 if layer.name in self.zeroed_names:
                     layer.tensor.view(torch.uint8)[layer.page_ids] = 0
+        self._compute_step(run, layers, start, end)
+        return [run.tokens[end]] if end >= run.request.num_tokens else []
+
+    def _compute_step(self, run, layers, start, end):
         logits = run_forward(self.reference, layers, run.tokens, start, end)
-        if end < run.request.num_tokens:
-            return []
-        self.logits.append(logits)
-        return [run.tokens[end]]
+        if end >= run.request.num_tokens:
+            self.logits.append(logits)
+
+
+def create_gpu_config(family, directory, seeds, tenant, **arguments):
+    settings = {"block_tokens": None, "constant_weights": True, "host_buffer_bytes": 256 << 20}
+    transfer = setup.create_transfer(SimpleNamespace(seeds=seeds), tenant, setup.OFFLOADING, **settings)
+    arguments |= {"skip_tokenizer_init": True, "enforce_eager": True, "async_scheduling": False}
+    arguments |= {
+        "max_model_len": 2048,
+        "max_num_seqs": 4,
+        "kv_transfer_config": setup.KVTransferConfig(**transfer),
+    }
+    return EngineArgs(model=str(directory), **arguments | family.engine_arguments).create_engine_config()
 
 
 def run_family(role, name, directory, seeds, tenant):
@@ -104,19 +117,8 @@ def run_family(role, name, directory, seeds, tenant):
         elif parameter_name.endswith("A_log"):
             parameter.data.fill_(-4)
     if role == "writer":
-        reference.save_pretrained(directory)
-        family.create_config(architectures=[family.architecture], dtype="bfloat16").save_pretrained(directory)
-    settings = {"block_tokens": None, "constant_weights": True, "host_buffer_bytes": 256 << 20}
-    transfer = setup.create_transfer(SimpleNamespace(seeds=seeds), tenant, setup.OFFLOADING, **settings)
-    limits = {"max_model_len": 2048, "max_num_batched_tokens": family.prefix_tokens, "max_num_seqs": 4}
-    config = EngineArgs(
-        model=str(directory),
-        kv_transfer_config=setup.KVTransferConfig(**transfer),
-        skip_tokenizer_init=True,
-        enforce_eager=True,
-        async_scheduling=False,
-        **limits | family.engine_arguments,
-    ).create_engine_config()
+        family.save_gpu_model(directory)
+    config = create_gpu_config(family, directory, seeds, tenant, max_num_batched_tokens=family.prefix_tokens)
     prefix = create_prompt(1, family.prefix_tokens)
     prompts = [prefix + create_prompt(2, 14), prefix + create_prompt(3, 37)]
     with ReferenceEngine(config, reference) as engine:
@@ -129,15 +131,22 @@ def run_family(role, name, directory, seeds, tenant):
         return hits, zeroed
 
 
-def main(role, directory, seeds, tenant):
+def run_families(run, names, result_path, seeds, tenant):
+    """Write the result of `run` for each family, or else its traceback, to `result_path`."""
     results = {}
-    for name in GPU_FAMILIES:
+    for name in names:
         try:
-            results[name] = run_family(role, name, Path(directory, name), seeds, tenant)
+            results[name] = run(name, result_path.with_name(name), seeds, tenant)
         except Exception:
             results[name] = traceback.format_exc()
-    Path(directory, f"{role}.pickle").write_bytes(pickle.dumps(results))
+    result_path.write_bytes(pickle.dumps(results))
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    role, directory, *cluster_arguments = sys.argv[1:]
+    run_families(
+        functools.partial(run_family, role),
+        GPU_FAMILIES,
+        Path(directory, f"{role}.pickle"),
+        *cluster_arguments,
+    )
