@@ -172,6 +172,8 @@ declare_status! {
         shared_read_count: u64 => Counter("disk_shared_reads"),
         /// Blocks that got no record: for the write limit, a quota, their size or the lack of a healthy drive.
         refused_blocks: u64 => Counter("disk_refused_blocks"),
+        /// Blocks that left memory before their write, because the drive was behind.
+        dropped_blocks: u64 => Counter("disk_dropped_blocks"),
         /// Records removed for space on a drive or in the index.
         capacity_evictions: u64 => Counter("disk_evicted_blocks", reason = "capacity"),
         /// Records removed because their tenant was at its disk quota.

@@ -24,6 +24,8 @@ pub struct Counters {
     pub shared_reads: u64,
     /// The offers that were refused for any reason.
     pub refused_blocks: u64,
+    /// The admitted blocks that left memory before their write began.
+    pub dropped_blocks: u64,
     /// The records that were removed for space on a drive or in the index.
     pub evicted_blocks: u64,
     /// The records that were removed for their tenant's quota.

@@ -155,7 +155,10 @@ impl DiskState {
     /// Reports that a block has left memory. If it is still queued, its entry is removed and its budget returned.
     pub fn cancel_write(&mut self, name: BlockName) {
         match self.index.find(name) {
-            Some(slot) if self.index.get(slot).stage == Stage::Queued => self.remove_entry(slot),
+            Some(slot) if self.index.get(slot).stage == Stage::Queued => {
+                self.remove_entry(slot);
+                self.counters.dropped_blocks += 1;
+            }
             Some(slot) => self.index.set_evicted(slot, true),
             None => {}
         }
@@ -228,6 +231,8 @@ impl DiskState {
                 WriteOutcome::Skipped => self.admission.budget.add(record.record_bytes as u64),
                 WriteOutcome::Failed => {}
             }
+            let is_dropped = record.outcome == WriteOutcome::Skipped && self.index.is_live(record.id);
+            self.counters.dropped_blocks += u64::from(is_dropped);
             let slot = record.id.slot;
             if record.outcome == WriteOutcome::Written && self.index.is_live(record.id) {
                 self.index.get_mut(slot).stage = Stage::Stored;

@@ -96,6 +96,7 @@ fn collect_disk(disk: &DiskState) -> DiskStatus {
         read_bytes: counters.read_bytes,
         shared_read_count: counters.shared_reads,
         refused_blocks: counters.refused_blocks,
+        dropped_blocks: counters.dropped_blocks,
         capacity_evictions: counters.evicted_blocks,
         quota_evictions: counters.quota_evictions,
         expired_blocks: counters.expired_blocks,

@@ -147,10 +147,17 @@ fn t7_damaged_file_gives_disk_failed_and_new_stores_succeed() {
 
 #[test]
 fn drain_moves_the_blocks_on_disk() {
-    let mut fixture = Fixture::start(2, "");
+    let mut fixture = Fixture::start(1, "");
+    // Blocks from memory wait for no drive, so they are at most the share of the receiver's memory that eviction spares.
+    let mut spec = fixture.cluster.create_node_spec(1).unwrap();
+    spec.arguments.push("--memory=4MiB".into());
+    fixture.cluster.add_nodes(vec![spec]).unwrap();
+    wait_until("the node is ready", || {
+        fetch_page(&fixture.cluster.nodes[1].admin_address, "/readyz").is_ok()
+    });
     fixture.store_chains("acme", 0..CHAIN_COUNT);
     fixture.store_chains("other", 0..CHAIN_COUNT);
-    let mut node = fixture.cluster.nodes.remove(0);
+    let mut node = fixture.cluster.nodes.remove(1);
     node.process.request_termination().unwrap();
     wait_until("the node has exited", || node.process.get_exit_status().unwrap().is_some());
     assert_eq!([fixture.count_hits("acme"), fixture.count_hits("other")], [BLOCK_COUNT; 2]);

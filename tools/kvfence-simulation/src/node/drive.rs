@@ -228,8 +228,11 @@ impl Drive {
     fn record_losses(&mut self, context: &mut Context) {
         let tier = self.tier.lock();
         let counters = tier.get_counters();
-        let lost_count =
-            counters.refused_blocks + counters.evicted_blocks + counters.read_errors + counters.write_errors;
+        let lost_count = counters.refused_blocks
+            + counters.dropped_blocks
+            + counters.evicted_blocks
+            + counters.read_errors
+            + counters.write_errors;
         if std::mem::replace(&mut self.lost_block_count, lost_count) != lost_count
             || tier.get_drive_health(0) != DriveHealth::Healthy
         {

@@ -271,7 +271,11 @@ impl BlockStore {
                 reserve(for_disk)
             }
             MoveForecast::Queued(_) | MoveForecast::OverBudget if is_on_disk => Err(NotReserved::InProgress),
-            MoveForecast::Queued(_) => Err(NotReserved::LimitReached(Refusal::OutOfMemory)),
+            // A slow drive delays only the blocks that a node without a disk would decline.
+            MoveForecast::Queued(_) => reserve(for_memory).map_err(|error| match error {
+                NotReserved::Refused(refusal) => NotReserved::LimitReached(refusal),
+                error => error,
+            }),
             _ if !is_on_disk || self.context.arena.free_bytes() >= footprint => reserve(for_memory),
             _ => Err(NotReserved::Refused(Refusal::OutOfMemory)),
         }

@@ -361,3 +361,29 @@ fn reads_keep_the_memory_quota_and_hits_do_not_rewrite_blocks_beyond_the_disk_qu
     let disk = fixture.disk.lock();
     assert_eq!((disk.count_entries(), disk.has_write_work(0)), (2, false));
 }
+
+#[test]
+fn eviction_spares_unwritten_blocks_only_while_the_drive_keeps_up() {
+    let mut fixture = Fixture::new();
+    for number in 200..200 + MEMORY_BLOCKS {
+        fixture.put_block(number);
+        fixture.run_writes();
+        (0..8).for_each(|_| _ = fixture.probe_block(number, Purpose::Restore));
+    }
+    // Moved blocks do not advance the eviction policy's clock, so no age protects them.
+    let store = fixture.node.get_store().unwrap();
+    let move_block = |number| {
+        let (key, bytes) = (create_key(number), generate_content(number, BLOCK_BYTES));
+        let name = (&create_namespace("acme", BLOCK_BYTES), &key);
+        let reservation =
+            store.reserve_moved(name, (Default::default(), true), Timestamp::ZERO, Timestamp::ZERO);
+        reservation.map(|mut reservation| {
+            reservation.write(&bytes);
+            reservation.commit(Checksum::compute(&key, &bytes), Timestamp::ZERO)
+        })
+    };
+    assert_eq!((300..310).take_while(|&number| move_block(number).is_ok()).count() as u64, MEMORY_BLOCKS / 4);
+    assert_eq!(fixture.disk.lock().get_counters().dropped_blocks, 0);
+    (400..400 + 4 * MEMORY_BLOCKS).for_each(|number| fixture.put_block(number));
+    assert!(fixture.disk.lock().get_counters().dropped_blocks >= 3 * MEMORY_BLOCKS);
+}
