@@ -12,9 +12,12 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Client CPU](client-cpu.md) | How near is the client to the least CPU time for a block of 2 MiB? |
 | [Arena](arena.md) | How do mixed block sizes share a hard memory limit, and how are they purged and erased? |
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
+| [Third target](third-target.md) | Does a third target for each run pay? |
 | [Protocol 3](protocol-3.md) | What does each message mean, and what does the simulation check? |
 | [Handover](handover.md) | How does a node know that a move has ended? |
 | [Disk log](disk-log.md) | How does a disk tier keep erasure and purge, and what should it copy and refuse? |
+| [Disk in the node](disk-in-the-node.md) | How does a node use its disk tier? |
+| [Quota at the first byte](quota-at-first-byte.md) | When does a block count towards a quota, and how does a long store keep its leading blocks? |
 | [Quota and unfinished writes](quota-and-unfinished-writes.md) | Why is a write refused while unfinished writes fill the quota? |
 | [Version ambiguity](version-ambiguity.md) | Can eviction tell a replaced model version from an idle one? |
 | [Eviction](eviction.md) | Which block does a full node drop? |
@@ -40,11 +43,14 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Client state machine](client-state-machine.md) | Why does one state machine make all of a client's decisions? |
 | [Block location](block-location.md) | Where does a client look for a block, and when is it a miss? |
 | [Circuit breakers](circuit-breaker.md) | When does a client stop using a node, and where do its blocks go then? |
+| [Link statements](link-statements.md) | How does a client learn that a node's link is slow, and who decides `overloaded`? |
 | [Client deadlines](client-deadlines.md) | How does a call end in time when other threads of the client are preempted or panic? |
 | [Client memory](client-memory.md) | Why did a client's resident memory grow while its heap was flat? |
 | [Host cache](host-cache.md) | How do processes share hot blocks without locks, at the speed of a memory copy? |
 | [Host cache access](host-cache-access.md) | How is the host cache read without a mapping or a signal handler? |
 | [Host cache policy](host-cache-policy.md) | When does recent use count for more than popularity? |
+| [Host cache sharing](host-cache-sharing.md) | How do 1,000 tenants share a host cache, isolated and within its size? |
+| [Host cache admission](host-cache-admission.md) | How does admission stay out of a restore's way? |
 | [Shared fetches](shared-fetches.md) | Should concurrent restores of one block share a fetch? |
 | [One round trip](one-round-trip.md) | Where does a restore's time go, and what helps in a flash crowd? |
 | [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
@@ -54,6 +60,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | Entry | Question |
 |---|---|
 | [Control plane](control-plane.md) | How do nodes serve through an outage without guessing whether etcd was restored? |
+| [Removal quorum](removal-quorum.md) | How many votes remove a node, and how many removers may be down in an outage? |
+| [Reverts and copies](reverts-and-copies.md) | What can nodes learn from each other about a reverted or copied store? |
 | [Upgrade to protocol 3](upgrade-to-protocol-3.md) | How do engines keep a cache through a change of protocol? |
 | [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
 | [Purge log](purge-log.md) | How does a purge leave other tenants alone, and how are its blocks counted? |
@@ -79,6 +87,9 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Adapter speed](adapter-speed.md) | What does a busy Python thread cost each adapter, and how does staging avoid the GIL? |
 | [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
 | [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |
+| [Recommended connector](vllm-recommended-connector.md) | Which vLLM connector is recommended? |
+| [Routers](vllm-routers.md) | What do vLLM's connectors tell routers and the hit rate? |
+| [Model families](model-families.md) | How is a model family shown to be exact? |
 | [Checking an engine](check-engine.md) | How can a user tell from the outside that an engine's hits are right? |
 
 ## Checks and reviews
