@@ -44,11 +44,12 @@ def test_cut_transfer_keeps_its_prefix(
         limiter.close_after(CARRIED_BLOCK_COUNT * BLOCK_BYTES + BLOCK_BYTES // 2)
         hit_tokens = engine.run_prompt(PROMPT)
         assert limiter.is_holding()
-    limiter.open()
     if direction == "store":
+        # Unlike `open`, this passes only new connections. The held bytes would complete the store.
+        limiter.close_after(1 << 40)
         with create_engine() as reader:
             hit_tokens = reader.run_prompt(PROMPT)
-    assert 0.85 * CARRIED_BLOCK_COUNT <= hit_tokens / BLOCK_TOKENS < BLOCK_COUNT
+    assert 0.85 * CARRIED_BLOCK_COUNT <= hit_tokens / BLOCK_TOKENS <= CARRIED_BLOCK_COUNT
 
 
 @setup.requires_offloading
