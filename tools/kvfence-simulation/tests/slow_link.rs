@@ -81,15 +81,31 @@ fn count_hits(world: &mut World, group: usize, operation: Operation) -> usize {
 
 #[test]
 fn client_that_only_looks_up_returns_to_a_node_with_a_full_link_after_a_short_pause() {
-    let (mut cluster, reader) = start_filled_cluster(0, Link::from_gigabits(0.08));
+    let (mut cluster, _) = start_filled_cluster(0, Link::from_gigabits(0.08));
     let world = &mut cluster.world;
     let group = add_idle_client(world);
-    assert!(!restore_until(world, reader, "v1", "breakers opened", 10 * SECOND));
+    // The readers on several hosts fill every link.
+    let call_interval = Duration::from_millis(100);
+    let readers = world.add_clients(
+        8,
+        Workload {
+            namespaces: &[("other", "v1")],
+            prompt_count: 30,
+            prompt_blocks: (8, 8),
+            call_interval,
+            ..WORKLOAD
+        },
+    );
+    world.prefill_prompts(readers);
+    world.run_for(5 * SECOND);
+    world.set_load_factor(readers, 0.0);
+    world.run_for(5 * SECOND);
     assert_eq!(count_hits(world, group, Operation::Lookup), BLOCK_COUNT);
     world.inject_fault(Fault::Pause(cluster.hosts[0], SECOND / 2));
     assert!(count_hits(world, group, Operation::Lookup) < BLOCK_COUNT);
     world.run_for(SECOND);
-    assert_eq!(count_hits(world, group, Operation::Lookup), BLOCK_COUNT);
+    assert_eq!(count_hits(world, group, Operation::Lookup), BLOCK_COUNT, "after the pause");
+    assert!(world.take_event_counts().contains_key("link notices"));
 }
 
 /// The slow client reads from one node, whose limit is then that client's rate.
