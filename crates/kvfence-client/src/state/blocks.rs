@@ -325,8 +325,7 @@ impl Blocks {
             chain_hash: whole.last().map_or(0, BlockKey::to_short_hash),
             positions,
             block_bytes: self.block_bytes(),
-            started_at: self.request.started_at,
-            timeout: self.request.timeout,
+            deadline: self.deadline(),
         }
     }
 

@@ -312,11 +312,11 @@ impl State {
 
     /// Splits the call's blocks into the runs of the current ring.
     fn start_call(&mut self, id: CallId, request: CallRequest) {
-        let mut call = Call::new(id, request, &self.context);
+        let (mut call, now) = (Call::new(id, request, &self.context), self.context.now);
         if call.blocks().run_layout().is_some()
             && let Some(window) = self.context.find_window(call.blocks().request().operation)
         {
-            window.add_call(id, call.blocks().create_transfer());
+            window.add_call(id, call.blocks().create_transfer(), now);
             call.report_demand(&mut self.context);
         }
         self.calls.insert(id, call);

@@ -34,8 +34,7 @@ pub(super) struct Transfer {
     pub(super) chain_hash: u64,
     pub(super) positions: Range<usize>,
     pub(super) block_bytes: usize,
-    pub(super) started_at: Timestamp,
-    pub(super) timeout: Duration,
+    pub(super) deadline: Timestamp,
 }
 
 /// What a call has in flight and asks for. The counts are of blocks.
@@ -100,10 +99,9 @@ impl Window {
         Duration::from_secs_f64(self.in_flight_bytes as f64 / self.rate.bytes_per_second())
     }
 
-    pub(super) fn add_call(&mut self, call: CallId, transfer: Transfer) {
+    pub(super) fn add_call(&mut self, call: CallId, transfer: Transfer, now: Timestamp) {
         let seconds = (transfer.positions.len() * transfer.block_bytes) as f64 / self.rate.bytes_per_second();
-        let due_at =
-            transfer.started_at + transfer.timeout.min(Duration::from_secs_f64(RANK_FACTOR * seconds));
+        let due_at = transfer.deadline.min(now + Duration::from_secs_f64(RANK_FACTOR * seconds));
         let predecessor = self.slice_ends.get(&(transfer.chain_hash, transfer.positions.start));
         let rank = (predecessor.map_or(due_at, |rank| rank.0.max(due_at)), call);
         let first_call = predecessor.map_or(call, |rank| self.entries[rank].first_call);
@@ -177,7 +175,7 @@ impl Window {
 
     /// Returns the payload that `entry` and the calls before it may have in flight.
     fn compute_limit(&self, Entry { transfer, demand, .. }: &Entry, now: Timestamp) -> f64 {
-        let remaining_time = (transfer.started_at + transfer.timeout).duration_since(now).as_secs_f64();
+        let remaining_time = transfer.deadline.duration_since(now).as_secs_f64();
         if remaining_time == 0.0 {
             return 0.0;
         }
@@ -208,11 +206,8 @@ mod tests {
     /// Adds a call for `positions` of the chain `chain_hash`, which waits for `node`. Returns the blocks that it gets.
     fn start_call(window: &mut Window, chain_hash: u64, positions: Range<usize>, node: u64) -> usize {
         let (call, waiting_count) = (CallId(window.ranks.len() as u64), positions.len());
-        let timeout = Duration::from_secs(1);
-        window.add_call(
-            call,
-            Transfer { chain_hash, positions, block_bytes: BLOCK_BYTES, started_at: NOW, timeout },
-        );
+        let deadline = NOW + Duration::from_secs(1);
+        window.add_call(call, Transfer { chain_hash, positions, block_bytes: BLOCK_BYTES, deadline }, NOW);
         let mut demand = Demand { waiting_count, node: Some(NodeId(node)), ..Demand::default() };
         window.set_demand(call, demand, NOW);
         while let Some((granted_call, block_count)) = window.poll_grant(NOW) {

@@ -76,17 +76,21 @@ struct Chain {
     keys: KeyChain,
     seeds: Vec<BlockSeed>,
     state: Vec<u8>,
+    /// Empty unless the chain moves through a slot ring.
+    slots: Vec<Vec<u8>>,
 }
 
 impl Chain {
-    fn generate(block_bytes: usize, block_count: usize) -> Result<Self> {
+    fn generate(block_bytes: usize, block_count: usize, case: Case) -> Result<Self> {
         let identity =
             Identity::builder("acme", "v1", "fp8").block_tokens(1).block_bytes(block_bytes).build()?;
         let tokens = vec![rand::random(); block_count];
         let seeds = StandinIdentity::new("acme", "v1", "fp8").derive_seeds(&tokens, 1);
         let mut state = vec![0; block_count * block_bytes];
-        fill_blocks(&seeds, &mut state, block_bytes);
-        Ok(Self { keys: identity.derive_keys(&tokens)?, seeds, state })
+        state.chunks_mut(block_bytes).zip(&seeds).for_each(|(block, seed)| seed.fill_block(block));
+        let slot_count = if case == Case::SlotRing { SLOT_COUNT } else { 0 };
+        let slots = (0..slot_count).map(|_| vec![1; BLOCKS_PER_SLOT * block_bytes]).collect();
+        Ok(Self { keys: identity.derive_keys(&tokens)?, seeds, state, slots })
     }
 
     /// Returns the hits of a restore.
@@ -100,7 +104,7 @@ impl Chain {
     /// Like [`Self::run_call`], through a ring of slots.
     fn run_stream(&mut self, client: &Arc<Client>, direction: Direction) -> Result<usize> {
         let block_bytes = self.keys.identity().block_bytes();
-        let slots = vec![vec![1; BLOCKS_PER_SLOT * block_bytes]; SLOT_COUNT];
+        let slots = std::mem::take(&mut self.slots);
         let ring = SlotRing::new(client.clone(), direction, slots, BLOCKS_PER_SLOT * block_bytes);
         ring.submit(&self.keys, TIMEOUT)?;
         loop {
@@ -127,10 +131,6 @@ impl Chain {
         let blocks = self.state.chunks(self.keys.identity().block_bytes()).zip(&self.seeds).take(hit_count);
         blocks.filter(|(block, seed)| !seed.matches_block(block)).count()
     }
-}
-
-fn fill_blocks(seeds: &[BlockSeed], state: &mut [u8], block_bytes: usize) {
-    state.chunks_mut(block_bytes).zip(seeds).for_each(|(block, seed)| seed.fill_block(block));
 }
 
 struct Testbed<'a> {
@@ -164,7 +164,8 @@ impl Testbed<'_> {
         let chain_count = if matches!(case, Case::OneCall | Case::SlotRing) { 1 } else { CONCURRENT_COUNT };
         let total_bytes = OVERSUBSCRIPTION * payload_rate * TIMEOUT.as_secs_f64();
         let block_count = (total_bytes as usize).div_ceil(chain_count * block_bytes);
-        let mut chains = map_in_parallel(0..chain_count, |_| Chain::generate(block_bytes, block_count))?;
+        let mut chains =
+            map_in_parallel(0..chain_count, |_| Chain::generate(block_bytes, block_count, case))?;
         for chain in chains.iter_mut().filter(|_| !is_store) {
             let prefix = self.writer.store(&chain.keys, &chain.state, SETUP_TIMEOUT)?.prefix_blocks;
             ensure!(prefix == block_count, "only {prefix} of {block_count} blocks were stored");
