@@ -191,19 +191,50 @@ fn window_follows_a_change_of_the_links_rate() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn first_call_after_a_drop_to_an_eighth_of_the_rate_keeps_its_prefix_with_blocks_of_40_mib() {
+    let measure_share = |gigabits: f64| {
+        let mut fixture = Fixture::start(0, 40 * MIB, Link::from_gigabits(25.0));
+        let (keys, link) = (fixture.prepare_chain(Restore, 0, 64), Link::from_gigabits(gigabits));
+        assert_eq!(fixture.run_call(Restore, &keys, 10 * SECOND).successful_blocks, 64);
+        fixture.cluster.apply_fault(Fault::SetLink(fixture.client_host, link), SECOND);
+        [(); 2].map(|()| {
+            let prefix = fixture.measure_prefixes(
+                Restore,
+                std::slice::from_ref(&keys),
+                std::slice::from_ref(&(0..64)),
+            );
+            (prefix * 40 * MIB) as f64 / link.bytes_per_second
+        })
+    };
+    let (control, [first_share, second_share]) = (measure_share(25.0 / 4.0), measure_share(25.0 / 8.0));
+    assert!(
+        control.into_iter().chain([second_share]).all(|share| share >= MIN_PREFIX_SHARE),
+        "{control:?}, {second_share}"
+    );
+    assert!(
+        first_share >= MIN_PREFIX_SHARE,
+        "known issue: the prefix is {first_share:.2} of what the link carries"
+    );
+}
+
+#[test]
 fn calls_that_fit_their_timeout_are_complete() {
     // The last link is faster than a node's, so it needs several runs in flight.
-    for (chain_count, block_bytes, gigabits) in [(8, 2 * MIB, 12.5), (1, 10 * MIB, 8.0), (1, 40 * MIB, 100.0)]
+    for (chain_count, block_count, block_bytes, gigabits) in
+        [(8, 80, 2 * MIB, 12.5), (1, 80, 10 * MIB, 8.0), (1, 160, 40 * MIB, 100.0)]
     {
         for operation in [Restore, Store] {
             let mut fixture = Fixture::start(0, block_bytes, Link::from_gigabits(gigabits));
             for round in 0..2 {
                 let indexes = round * chain_count..(round + 1) * chain_count;
-                let chains = Vec::from_iter(indexes.map(|index| fixture.prepare_chain(operation, index, 80)));
-                let prefix = fixture.measure_prefixes(operation, &chains, std::slice::from_ref(&(0..80)));
+                let chains =
+                    Vec::from_iter(indexes.map(|index| fixture.prepare_chain(operation, index, block_count)));
+                let prefix =
+                    fixture.measure_prefixes(operation, &chains, std::slice::from_ref(&(0..block_count)));
                 assert_eq!(
                     prefix,
-                    80 * chains.len(),
+                    block_count * chains.len(),
                     "{operation:?}, {block_bytes} bytes, {gigabits} Gbit/s"
                 );
             }
@@ -213,14 +244,24 @@ fn calls_that_fit_their_timeout_are_complete() {
 
 #[test]
 fn long_round_trip_leaves_the_link_full() {
-    let link = Link { delay: 20 * MILLISECOND, ..Link::from_gigabits(1.0) };
-    for operation in [Restore, Store] {
-        let mut fixture = Fixture::start(0, MIB, link);
-        for index in 0..2 {
-            let keys = fixture.prepare_chain(operation, index, 256);
-            let record = fixture.run_call(operation, &keys, 10 * SECOND);
-            let idle_time = record.latency.as_secs_f64() - (256 * MIB) as f64 / link.bytes_per_second;
-            assert!(record.successful_blocks == 256 && idle_time < 0.2, "{record:?}");
+    for (round_trip, block_bytes, block_count) in
+        [(40 * MILLISECOND, MIB, 256), (80 * MILLISECOND, MIB / 8, 2048)]
+    {
+        let link = Link { delay: round_trip / 2, ..Link::from_gigabits(1.0) };
+        for operation in [Restore, Store] {
+            let mut fixture = Fixture::start(0, block_bytes, link);
+            // A new client first has to find the rate.
+            for (index, max_round_trip_count) in [(0, 8), (1, 4)] {
+                let keys = fixture.prepare_chain(operation, index, block_count);
+                let record = fixture.run_call(operation, &keys, 10 * SECOND);
+                let link_time =
+                    Duration::from_secs_f64((block_count * block_bytes) as f64 / link.bytes_per_second);
+                assert_eq!(record.successful_blocks, block_count, "{record:?}");
+                assert!(
+                    record.latency < link_time + round_trip * max_round_trip_count,
+                    "{record:?}, {link_time:?}"
+                );
+            }
         }
     }
 }

@@ -69,7 +69,7 @@ impl LinkRate {
         self.stream_bytes_per_second.map_or(0.0, |rate| (self.bytes_per_second / rate).max(1.0))
     }
 
-    /// Records the round trip of a request that a node answers at once.
+    /// Records the time that a block without payload would be in flight.
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
         if std::mem::take(&mut self.is_round_trip_outdated) || round_trip < self.round_trip {
             self.round_trip = round_trip;

@@ -17,7 +17,7 @@ use super::link_rate::{LinkRate, QUEUE_TIME};
 const MIN_WINDOW_BYTES: f64 = (256 << 10) as f64;
 /// The payload in flight takes at most this share of a call's remaining time, so the rate may fall to this share.
 const REMAINING_TIME_SHARE: f64 = 1.0 / 3.0;
-/// The window covers this many round trips beside the node's delay. A store takes two, and the rest lets the rate grow.
+/// The window covers this many round trips beside the node's delay. One fills the link, and the rest lets the rate grow.
 const ROUND_TRIP_COUNT: f64 = 2.0;
 /// A frontier advances by at least this share of the window, which keeps the requests large.
 const MIN_GRANT_SHARE: f64 = 0.25;

@@ -168,7 +168,10 @@ impl Testbed<'_> {
             map_in_parallel(0..chain_count, |_| Chain::generate(block_bytes, block_count, case))?;
         for chain in chains.iter_mut().filter(|_| !is_store) {
             let prefix = self.writer.store(&chain.keys, &chain.state, SETUP_TIMEOUT)?.prefix_blocks;
-            ensure!(prefix == block_count, "only {prefix} of {block_count} blocks were stored");
+            ensure!(
+                prefix == block_count,
+                "only {prefix} of {block_count} blocks were stored; raise --node-memory"
+            );
             chain.state.fill(0);
         }
         let (first_seconds, start) = (self.read_busy_seconds(direction)?, Instant::now());

@@ -249,7 +249,8 @@ impl State {
                 Reply::Reserved { grant, accepted_count, outcomes, last_purge, has_max_age },
             ) => {
                 let round_trip = self.context.pool.record_round_trip(connection, sent_at, self.context.now);
-                self.context.upload_window.rate.record_round_trip(round_trip);
+                // A block takes one round trip for its reserve, and one for its commit.
+                self.context.upload_window.rate.record_round_trip(2 * round_trip);
                 let (evidence, accepted_count) =
                     (self.create_evidence(responder.node, sent_at, grant), accepted_count as usize);
                 let reserved = Reserved { evidence, accepted_count, outcomes, last_purge, has_max_age };
