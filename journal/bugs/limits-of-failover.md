@@ -1,7 +1,7 @@
 # Faults that the client misjudges
 
 Found in earlier measurements, and by independent testers (models). **Open.** [Handshakes of several round trips](handshake-as-silence.md), [dropped segments](silent-connection.md),
-[slow links that another client has met](../link-statements.md) and stalls of a few nodes behind a queue are fixed.
+[slow links that another client has met](../link-statements.md) and [stalls behind a queue on the client's link](../chain-order.md#what-stays) are fixed.
 The expected failures run on a virtual clock, and each first checks its control.
 
 | Trigger | Result | Control | Cause | Test |
@@ -9,7 +9,6 @@ The expected failures run on a virtual clock, and each first checks its control.
 | A node pauses for 300 ms | 0 of 128 blocks, with a timeout of 1 s | 150 ms: 128 | A stall withdraws the requests, and the substitute has no copy | `restore_with_a_timeout_of_one_second_outlasts_a_pause_of_300_ms` |
 | One round trip of a handshake takes 300 ms | `node_stalled` | 150 ms: a hit | It looks like a paused node | `handshake_of_300_ms_is_no_stall_of_the_node` |
 | A proxy acknowledges and drops the data of all idle connections, and new ones work | `node_stalled` 1 s later | 3 s later: a hit | The breaker's ping uses a dropped connection until its timeout of 2 s | `client_uses_a_node_one_second_after_its_connections_were_silently_dropped` |
-| Stalls of five of eight nodes, and a queue of 130 ms on the client's link | Fewer than 128 blocks 3 s later | Either alone: 128 | [It counts as an overload](slow-client-link-as-overload.md) | `long_restore_behind_a_queue_on_the_client_link_is_complete_after_stalls_of_five_nodes` |
 
 In each row, the client sees the same as in a fault that needs the opposite reaction:
 
