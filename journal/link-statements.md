@@ -47,6 +47,10 @@ These runs precede the client's window. **A very slow link still recomputes 4 to
 
 A link of 1 MB/s takes longer in a ring of 16: p99 was 1 s from 5 to 12 s, and 51 ms from 10 to 20 s. The likely cause is that a notice waits behind the payload that its socket already has.
 
+On real processes, scaled down by 64, one of 8 nodes was limited to a twentieth for 12 or 16 s, on four cores of a busy machine that the benchmark marked as limiting:
+`kvfence-bench links --systems kvfence --loads --no-search --nodes 8 --process-per-host --node-memory 32GiB --warmup 30s --seed 1 --timeline 28s --fault limit=1.25@6s+16s:1 --reference skip --json`.
+In three runs, the longest restore of each second was at most 56 ms from 2 or 3 s on, against up to 45 ms before. Without host caches it was 51 to 172 ms from 2 s on, against 58 to 100 ms. The old code was not run there.
+
 ## Wrong guesses
 
 | Finding | Cause | Change | Before | After |
