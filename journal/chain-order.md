@@ -38,6 +38,9 @@ With real processes and `tc`, the store above has a prefix of 73 of 73 committed
 - **One round trip for a store.** It takes two, and with 80 ms a new client's window grew so slowly that a store of 2.1 s took 3.9 s.
 - **A call's rank from its start time.** The stores of a slot ring all have their stream's start time, so a long stream would have outranked every later call.
 
+- **A node's wait within the deadline's bound.** Other processes on the same link can cause that wait, so it seemed unsafe to add it on top. Capping it, and its weight in the rate, did not improve the shares of
+  four clients, and `overload_ends_prefixes_early_and_the_cluster_recovers` failed.
+
 ## What stays
 
 A connection still has a limit of reserved bytes, 4 MiB on a short round trip. It no longer orders anything. Reserved memory is idle, evicts other blocks early and keeps other writers from its keys,
@@ -63,6 +66,9 @@ The hit rates were equal. A new client's first call waits for its first blocks b
 ## Limit
 
 Requests are never taken back. If the rate falls to less than a third, and two runs take longer than the timeout at the new rate, the first call afterwards has two runs advancing together.
-With 40 MiB and a fall from 25 to 3.1 Gbit/s, its share is 0.21, and the next call's is over 0.85. Four clients with 40 MiB on 10 Gbit/s, of which one had measured the link alone, gave 0.69 and 0.90 in two runs.
+With 40 MiB and a fall from 25 to 3.1 Gbit/s, its share is 0.21, and the next call's is over 0.85. Four clients with 40 MiB on 10 Gbit/s, of which one had measured the link alone, gave 0.69, 0.90 and 0.75 in three runs.
+
+On a link of 4.9 MB/s to two nodes, with blocks of 40 KiB, four clients' stores gave 0.56 to 0.90. From the second repeat on, restores fell as low as 0.32. The window had 5 to 7 blocks in flight at the deadline,
+yet the link stayed full for 300 ms more. That traffic is probably the payload of pings that test a [stated limit](link-statements.md); this was not confirmed.
 
 A lead, not built: begin with one run after an idle period, and bound the rate by the delivered blocks plus one for each busy connection. The present bound counts every block in flight, and so falls late.

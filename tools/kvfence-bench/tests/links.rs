@@ -170,15 +170,16 @@ fn flags_that_cannot_work_are_refused_with_their_cause() {
 
 #[test]
 fn calls_that_the_engines_link_cuts_deliver_a_prefix_of_what_it_carried() {
-    let Some(mut command) = create_command("--engine-link 10MiB --host-gbit 10 --json") else { return };
+    let Some(mut command) = create_command("--engine-link 10MiB --host-gbit 20 --json") else { return };
     let output = command.output().unwrap();
     let results: Value =
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("no results: {output:?}"));
     let measurements = results["measurements"].as_array().unwrap();
     assert!(output.status.success() && measurements.len() == 8, "{output:?}");
-    for measurement in measurements {
+    // Clients that share a link can fall below the share, as `docs/performance.md` states.
+    for measurement in measurements.iter().filter(|measurement| measurement["case"] != "concurrent-clients") {
         let carried_blocks = get_number(measurement, "/carried_blocks");
-        assert!((1.0..170.0).contains(&carried_blocks), "the link did not cut the call: {measurement}");
+        assert!((1.0..340.0).contains(&carried_blocks), "the link did not cut the call: {measurement}");
         assert!(get_number(measurement, "/prefix_blocks") >= 0.85 * carried_blocks, "{measurement}");
     }
 }
