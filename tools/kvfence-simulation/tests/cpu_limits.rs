@@ -51,9 +51,8 @@ fn measure_hit_rates(cpu_costs: Option<CpuCosts>) -> [f64; 2] {
         .map(|interval| compute_hit_rate(world.get_records(group), interval))
 }
 
-/// A known issue. The control loses the same blocks, so the difference is what the lack of CPU time costs.
+/// The control loses the same blocks, so the difference is what the lack of CPU time costs.
 #[test]
-#[should_panic(expected = "slow recovery")]
 fn nodes_that_carried_their_load_recover_from_a_pause_like_nodes_with_idle_cpus() {
     let [[expected_before, expected_after], [before, after]] = [None, Some(CPU_COSTS)].map(measure_hit_rates);
     assert!(
