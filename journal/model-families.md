@@ -33,7 +33,8 @@ DeepSeek-V4's indexer would select everything, so its test has 3,072.
 - **Gemma's images attend in both directions.** A hit could end inside an image. Requests with media bypass the cache, and text is cached.
 - **Qwen4's n-grams are no state.** vLLM takes them from the request's tokens in each step. Only their convolution has a page.
 - **Drafters beside Mamba layers needed no change.** vLLM stores only the states that its cache manager hands over. A simulation of the worker's
-  copies between pages found no wrong read in 40 seeds, also with asynchronous scheduling. The CPU runner here has no speculative decoding.
+  copies between pages found no wrong read in 40 seeds, also with asynchronous scheduling. The CPU runner here has no speculative decoding,
+  and the GPU runner fails in Triton's interpreter ("mask has unsupported dtype"), so no real forward pass has tested it.
 
 ## The bound at the published sizes
 
