@@ -4,6 +4,7 @@
 //! dropped: a block that is needed again gets another chance.
 
 use std::collections::{HashSet, VecDeque};
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
@@ -11,6 +12,8 @@ use std::time::{Duration, Instant};
 use kvfence_core::identity::Namespace;
 use kvfence_net::sync::Mutex;
 use memmap2::{Advice, MmapMut};
+use rustix::mm::Advice::LinuxWipeOnFork;
+use rustix::mm::madvise;
 
 use crate::hit::Hit;
 use crate::record::Record;
@@ -63,6 +66,16 @@ fn compute_buffer_bytes(block_bytes: usize) -> usize {
     block_bytes.next_multiple_of(rustix::param::page_size())
 }
 
+/// A forked child sees zeros in the buffer. It has no thread that would free its copy, so no purge would erase that.
+#[allow(unsafe_code, reason = "memmap2 lacks MADV_WIPEONFORK")]
+fn map_buffer(block_bytes: usize) -> io::Result<MmapMut> {
+    let mut buffer = MmapMut::map_anon(block_bytes)?;
+    _ = buffer.advise(Advice::HugePage);
+    // SAFETY: the range is this mapping. The advice changes no byte in this process, and a child reads no buffer.
+    _ = unsafe { madvise(buffer.as_mut_ptr().cast(), block_bytes, LinuxWipeOnFork) };
+    Ok(buffer)
+}
+
 impl Backlog {
     pub(crate) fn new(capacity_bytes: u64) -> Self {
         Self { max_buffer_bytes: MAX_BUFFER_BYTES.min(capacity_bytes / 8) as usize, state: Mutex::default() }
@@ -89,7 +102,7 @@ impl Backlog {
         state.labels.insert(hash);
         state.buffer_bytes += buffer_bytes;
         drop(state);
-        let buffer = MmapMut::map_anon(block_bytes).inspect(|buffer| _ = buffer.advise(Advice::HugePage));
+        let buffer = map_buffer(block_bytes);
         if buffer.is_err() {
             let mut state = self.state.lock();
             state.labels.remove(&hash);

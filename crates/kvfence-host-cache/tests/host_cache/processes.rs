@@ -1,5 +1,7 @@
 //! Processes that share a cache, and are killed, stopped and forked.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::sleep;
@@ -197,4 +199,47 @@ fn forked_child_misses_in_the_inherited_cache_and_can_open_its_own() {
         insertion.publish();
         assert!(block.restore(&cache));
     }
+}
+
+/// Returns the number of this process's anonymous pages that contain only `byte`.
+fn count_filled_pages(byte: u8) -> usize {
+    let (memory, mut page) = (File::open("/proc/self/mem").unwrap(), [0; 4096]);
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+    let mappings = maps.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    let addresses = mappings.filter(|fields| fields.len() == 5 && fields[1] == "rw-p").flat_map(|fields| {
+        let (start, end) = fields[0].split_once('-').unwrap();
+        let [start, end] = [start, end].map(|address| u64::from_str_radix(address, 16).unwrap());
+        (start..end).step_by(4096)
+    });
+    addresses
+        .filter(|&address| {
+            memory.read_exact_at(&mut page, address).is_ok() && page.iter().all(|&value| value == byte)
+        })
+        .count()
+}
+
+#[test]
+#[allow(unsafe_code, reason = "forks")]
+fn forked_child_inherits_no_block_that_waits_for_the_cache() {
+    const FILL_BYTE: u8 = 0xa7;
+    let Some((directory, _)) = get_assignment() else {
+        return assert!(Worker::start(create_directory().path(), "parent").wait_for_exit().success());
+    };
+    let (cache, block) = (open_cache(&create_settings(&directory, 64 * MIB)), Block::new("a", MIB, 1, 1));
+    let mut admission = None;
+    wait_until("the admission begins", || {
+        admission = block.begin_admission(&cache);
+        admission.is_some()
+    });
+    (0..MIB / 256).for_each(|_| admission.as_mut().unwrap().write(&[FILL_BYTE; 256]));
+    assert_eq!(count_filled_pages(FILL_BYTE), MIB / 4096);
+    // SAFETY: the child uses only the allocator, which glibc makes safe, and system calls.
+    let child = unsafe { libc::fork() };
+    if child == 0 {
+        // SAFETY: ends the child without running the test harness.
+        unsafe { libc::_exit(i32::from(count_filled_pages(FILL_BYTE) > 0)) };
+    }
+    let mut status = 1;
+    // SAFETY: `status` is a local.
+    assert_eq!((unsafe { libc::waitpid(child, &mut status, 0) }, status), (child, 0));
 }
