@@ -42,6 +42,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 |---|---|
 | [Client state machine](client-state-machine.md) | Why does one state machine make all of a client's decisions? |
 | [Block location](block-location.md) | Where does a client look for a block, and when is it a miss? |
+| [Chain order](chain-order.md) | How does a call that its deadline cuts keep a long prefix? |
 | [Circuit breakers](circuit-breaker.md) | When does a client stop using a node, and where do its blocks go then? |
 | [Link statements](link-statements.md) | How does a client learn that a node's link is slow, and who decides `overloaded`? |
 | [Client deadlines](client-deadlines.md) | How does a call end in time when other threads of the client are preempted or panic? |
