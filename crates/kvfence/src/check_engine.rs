@@ -1,9 +1,10 @@
-//! `kvfence check-engine`. `api` talks to an engine, `document` generates prompts, `distance` compares
-//! answers, and `scenarios` has the checks.
+//! `kvfence check-engine`. `api` talks to an engine, `metrics` reads its adapter's counts, `document` generates
+//! prompts, `distance` compares answers, and `scenarios` has the checks.
 
 mod api;
 mod distance;
 mod document;
+mod metrics;
 mod scenarios;
 
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub struct CheckEngineOptions {
-    /// OpenAI-compatible address of an idle vLLM server that uses the cache; give two
+    /// OpenAI-compatible address of an idle vLLM or SGLang server that uses the cache; give two
     #[arg(long = "engine", value_name = "URL", required = true)]
     engine_urls: Vec<String>,
     /// Address of a server with the same model and settings, but without the cache

@@ -33,7 +33,8 @@ class Releases:
         return (
             f"the version of {self.distribution} is {version!r}, expected one of {sorted(self.versions)} "
             f"(remedy: install one of those, or set {self.setting_name} to {version!r} on a test deployment "
-            "and verify its answers there; for the vLLM connectors, `kvfence check-engine` does that)"
+            "and verify its answers there; for the vLLM connectors and SGLang, `kvfence check-engine` "
+            "does that)"
         )
 
     def require_accepted(self, settings: Mapping[str, Any]) -> None:

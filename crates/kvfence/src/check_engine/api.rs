@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,14 +12,15 @@ use ureq::http::{Request, Response};
 use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, Body};
 
+use super::metrics::{CacheMetrics, EngineKind, parse_metrics};
 use crate::output::escape_control_characters;
 
 /// The most that OpenAI's completions API allows.
 const TOP_LOGPROB_COUNT: usize = 5;
 const ABORTED_REQUEST_TOKENS: usize = 256;
 const MAX_RESPONSE_BYTES: u64 = 64 << 20;
-const BLOCKS_METRIC: &str = "vllm:kvfence_blocks_total";
-const DISABLED_METRIC: &str = "kvfence_adapter_disabled";
+/// The back end in SGLang publishes its counts each second.
+const SGLANG_METRICS_DELAY: Duration = Duration::from_millis(1500);
 
 /// A greedy completion.
 #[derive(Clone, Debug, Default)]
@@ -28,18 +30,6 @@ pub struct Answer {
     /// For each token, the log probabilities of the likeliest candidates.
     pub top_logprobs: Vec<BTreeMap<String, f64>>,
     pub prompt_token_count: usize,
-}
-
-/// What the adapter reports. vLLM's own counts of cached tokens would also include its local prefix cache
-/// and failed loads.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct CacheMetrics {
-    pub hit_count: u64,
-    pub stored_count: u64,
-    /// The blocks with any status.
-    pub total_count: u64,
-    /// The series that say that the adapter has turned itself off.
-    pub disabled_series: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -67,6 +57,7 @@ struct Usage {
 
 pub struct Engine {
     pub name: &'static str,
+    pub kind: EngineKind,
     /// Without `/v1`.
     base_url: String,
     model: String,
@@ -95,11 +86,13 @@ impl Engine {
         let config = Agent::config_builder().max_idle_connections(0).http_status_as_error(false);
         let agent = config.proxy(None).max_redirects(0).tls_config(tls.build()).build().into();
         let base_url = url.trim_end_matches('/').trim_end_matches("/v1").to_owned();
-        let engine = Self { name, base_url, model: String::new(), api_key, timeout, agent };
+        let engine =
+            Self { name, kind: EngineKind::Vllm, base_url, model: String::new(), api_key, timeout, agent };
         let text = engine.fetch_text("/v1/models", None)?;
         let models: Value = serde_json::from_str(&text).unwrap_or_default();
         let model = model.or_else(|| models["data"][0]["id"].as_str().map(str::to_owned));
-        Ok(Self { model: model.with_context(|| format!("{name} lists no model at {url}"))?, ..engine })
+        let kind = if models["data"][0]["owned_by"] == "sglang" { EngineKind::Sglang } else { engine.kind };
+        Ok(Self { kind, model: model.with_context(|| format!("{name} lists no model at {url}"))?, ..engine })
     }
 
     pub fn complete_prompt(&self, prompt: &str, token_count: usize) -> Result<Answer> {
@@ -129,9 +122,18 @@ impl Engine {
     }
 
     pub fn fetch_metrics(&self) -> Result<CacheMetrics> {
-        // vLLM publishes a connector's counts only with a step.
-        self.complete_prompt("1", 2)?;
-        Ok(parse_metrics(&self.fetch_text("/metrics", None)?))
+        let text = match self.kind {
+            EngineKind::Vllm => {
+                // vLLM publishes a connector's counts only with a step.
+                self.complete_prompt("1", 2)?;
+                self.fetch_text("/metrics", None)?
+            }
+            EngineKind::Sglang => {
+                sleep(SGLANG_METRICS_DELAY);
+                self.fetch_text("/metrics", None).context("SGLang has /metrics only with --enable-metrics")?
+            }
+        };
+        Ok(parse_metrics(self.kind, &text))
     }
 
     fn build_request(&self, prompt: &str, token_count: usize) -> Value {
@@ -171,22 +173,4 @@ fn read_text(mut response: Response<Body>) -> Result<String> {
         bail!("status {}: {:.500}", response.status(), escape_control_characters(&text));
     }
     Ok(text)
-}
-
-fn parse_metrics(text: &str) -> CacheMetrics {
-    let samples = text.lines().filter_map(|line| line.rsplit_once(' '));
-    let samples = samples.filter_map(|(series, value)| Some((series, value.parse::<f64>().ok()? as u64)));
-    let mut metrics = CacheMetrics::default();
-    for (series, value) in samples {
-        let (name, labels) = series.split_once('{').unwrap_or((series, ""));
-        let has_status = |status| labels.contains(&format!("status=\"{status}\""));
-        if name == BLOCKS_METRIC {
-            metrics.total_count += value;
-            metrics.hit_count += if has_status("hit") { value } else { 0 };
-            metrics.stored_count += if has_status("committed") { value } else { 0 };
-        } else if name == DISABLED_METRIC && value > 0 {
-            metrics.disabled_series.push(escape_control_characters(series));
-        }
-    }
-    metrics
 }

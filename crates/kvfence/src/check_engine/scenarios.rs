@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 
-use super::api::{Answer, CacheMetrics, Engine};
+use super::api::{Answer, Engine};
 use super::distance::compute_distance;
 use super::document::Document;
+use super::metrics::CacheMetrics;
 use crate::output::print_line;
 
 const ANSWER_TOKENS: usize = 8;
@@ -96,7 +97,7 @@ pub fn run_scenarios<'a>(
 fn check_reference(reference: &Engine) -> Result<()> {
     ensure!(
         reference.fetch_metrics()?.total_count == 0,
-        "the reference uses kvfence; start it without --kv-transfer-config"
+        "the reference uses kvfence; start it without --kv-transfer-config or --hicache-storage-backend"
     );
     Ok(())
 }
@@ -132,10 +133,11 @@ fn store_blocks<T>(writer: &Engine, action: impl FnOnce() -> Result<T>) -> Resul
     ensure!(
         wait_for_metrics(writer, |metrics| metrics.stored_count > initial_count)?.stored_count
             > initial_count,
-        "{} stored no block of a new prompt, according to vllm:kvfence_blocks_total on its /metrics. Check that it \
-         has a kvfence connector with the role kv_both, that it reaches the cluster, and that --prompt-tokens \
-         covers three blocks",
-        writer.name
+        "{} stored no block of a new prompt, according to {} on its /metrics. Check that it has {}, that it \
+         reaches the cluster, and that --prompt-tokens covers three blocks",
+        writer.name,
+        writer.kind.get_blocks_metric(),
+        writer.kind.describe_setup()
     );
     Ok(result)
 }
