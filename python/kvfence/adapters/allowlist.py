@@ -25,6 +25,12 @@ VLLM_MODEL_TYPES = MODEL_TYPES | {
     # vLLM loads a `qwen4_moe` checkpoint as `qwen4_exp`.
     *("qwen4_exp_text", "qwen4_moe_text"),
 }
+# test_sglang_servers.py and test_sglang_device_pools.py restore the caches of these through SGLang.
+SGLANG_MODEL_TYPES = MODEL_TYPES | {
+    *("deepseek_v32", "gemma4_text", "glm_moe_dsa", "kimi_linear", "ministral3"),
+    *("qwen3_vl_moe_text", "qwen3_vl_text"),
+}
+_MODEL_TYPES_BY_ADAPTER = {"vLLM": VLLM_MODEL_TYPES, "SGLang": SGLANG_MODEL_TYPES}
 # With these, the rotation of a key depends only on its position. `dynamic` and `longrope` depend on the
 # length of the prompt or of the longest prompt in the batch.
 ROPE_TYPES = frozenset({"default", "linear", "llama3", "proportional", "yarn", "deepseek_yarn"})
@@ -89,7 +95,7 @@ class Refusals:
         `verified_model_type` is the setting by which an operator accepts one type outside `MODEL_TYPES`.
         """
         model_type = config.get("model_type")
-        model_types = VLLM_MODEL_TYPES if self._adapter_name == "vLLM" else MODEL_TYPES
+        model_types = _MODEL_TYPES_BY_ADAPTER.get(self._adapter_name, MODEL_TYPES)
         self.refuse_if(
             not model_type or model_type not in {*model_types, verified_model_type},
             f"model_type is {model_type!r}, which has not been tested",

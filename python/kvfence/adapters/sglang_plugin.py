@@ -65,21 +65,32 @@ def record_launch() -> Iterator[None]:
         yield
         if _launch.files:
             try:
-                indices = range(1, len(files.sources))
+                indices = range(len(files.sources) - len(list_supplement_sources()), len(files.sources))
                 _launch.supplement_digest = files.compute_digest(indices=indices) if indices else ""
             except UnverifiedWeightsError as error:
                 _launch.supplement_digest = error
 
 
 def list_weight_sources() -> list[WeightSource]:
-    """Return the model, and then the KV scales and the LoRA adapters that the server loads at launch."""
+    """Return the model, a drafter that has its own files, and then `list_supplement_sources`."""
     from sglang.srt import runtime_context
 
     arguments = runtime_context.get_model()
     sources = [WeightSource(arguments.model_path, arguments.revision, arguments.download_dir)]
-    if arguments.quantization_param_path:
-        # SGLang reads them only for an FP8 cache.
-        sources.append(WeightSource(arguments.quantization_param_path, is_optional=True))
+    speculation = runtime_context.get_spec()
+    if (path := speculation.speculative_draft_model_path) and path != arguments.model_path:
+        revision = speculation.speculative_draft_model_revision
+        sources.append(WeightSource(path, revision, arguments.download_dir))
+    return sources + list_supplement_sources()
+
+
+def list_supplement_sources() -> list[WeightSource]:
+    """Return the KV scales and the LoRA adapters that the server loads at launch."""
+    from sglang.srt import runtime_context
+
+    scales_path = runtime_context.get_model().quantization_param_path
+    # SGLang reads the scales only for an FP8 cache.
+    sources = [WeightSource(scales_path, is_optional=True)] if scales_path else []
     return sources + [WeightSource(each.lora_path) for each in runtime_context.get_lora().lora_paths or ()]
 
 
@@ -93,7 +104,7 @@ def get_launch_files() -> ModelFiles:
 
 def get_supplement_digest() -> str:
     """Return the digest of the KV scales and the LoRA adapters that the running server loaded at launch."""
-    if len(list_weight_sources()) == 1:
+    if not list_supplement_sources():
         return ""
     if not isinstance(digest := _launch.supplement_digest, str):
         raise UnverifiedWeightsError(str(digest or _NO_RECORD))

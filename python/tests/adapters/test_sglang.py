@@ -15,6 +15,7 @@ from engine_releases import get_metric
 
 pytest.importorskip("sglang")
 
+import sglang
 import torch
 from sglang.srt import runtime_context
 from sglang.srt.distributed import communication_op, parallel_state
@@ -37,8 +38,10 @@ from sglang_driver import (
 )
 
 from kvfence.adapters.sglang import weights
-from kvfence.adapters.sglang.server import check_server, describe_server
+from kvfence.adapters.sglang.server import _NEUTRAL_NAMESPACES, _get_namespaces, check_server, describe_server
 from kvfence.adapters.sglang_plugin import record_launch
+
+DRAFT_WORKER_FIELD = "draft_worker" if sglang.__version__ == "1.0.1" else "spec_worker"
 
 
 @pytest.mark.parametrize("is_mla", [False, True])
@@ -121,6 +124,7 @@ def test_prefill_server_shares_pages_with_a_complete_server(server: Server) -> N
         ("SGLANG_SIMULATE_UNIFORM_EXPERTS", "1", 0),
         ("SGLANG_PP_LAYER_PARTITION", "1,2", 0),
         ("USE_TRITON_W8A8_FP8_KERNEL", "1", 0),
+        ("ROCM_QUICK_REDUCE_QUANTIZATION", "INT4", 0),
         ("SGLANG_RUN_ID", "other", PAGE_COUNT),
         ("SGLANG_IS_FIRST_RANK_ON_NODE", "0", PAGE_COUNT),
         ("SGLANG_HOST_IP", "127.0.0.1", PAGE_COUNT),
@@ -177,7 +181,8 @@ def test_weight_update_without_a_version_disables_the_back_end(server: Server, i
         # A failed update may have replaced some of the weights.
         runner.weight_updater.update_weights_from_ipc.return_value = (is_successful, "")
         updater = object.__new__(SchedulerWeightUpdaterManager)
-        updater.tp_worker, updater.draft_worker, updater.metrics_collector = worker, None, None
+        updater.tp_worker, updater.metrics_collector = worker, None
+        setattr(updater, DRAFT_WORKER_FIELD, None)
         updater.scheduler = mock.Mock()
         with mock.patch("sglang.srt.managers.scheduler_components.weight_updater.control_request_barrier"):
             updater.update_weights_from_ipc(mock.Mock(weight_version=None, flush_cache=False))
@@ -195,7 +200,8 @@ def test_start_is_refused_without_a_required_setting(server: Server, name: str) 
 @pytest.mark.parametrize(
     ("name", "value"),
     [
-        ("speculative_algorithm", "EAGLE"),
+        ("speculative_algorithm", "STANDALONE"),
+        ("speculative_algorithm", "DFLASH"),
         ("load_format", "dummy"),
         ("load_format", "remote_instance"),
         ("disaggregation_mode", "decode"),
@@ -205,6 +211,23 @@ def test_start_is_refused_without_a_required_setting(server: Server, name: str) 
 )
 def test_unsafe_server_is_refused(server: Server, name: str, value: str) -> None:
     with pytest.raises(ValueError, match=name), start_controller(replace(server, arguments={name: value})):
+        pass
+
+
+def test_every_argument_of_a_neutral_namespace_has_been_reviewed(server: Server) -> None:
+    """Read what a new one does. If it affects the state, also add it to the identity or restrict it."""
+    reviewed_names = Path(__file__).with_name("sglang_reviewed_arguments.txt").read_text().split()
+    with configure_server(server):
+        names = {name for name, namespace in _get_namespaces().items() if namespace in _NEUTRAL_NAMESPACES}
+    assert names.difference(reviewed_names) == set()
+
+
+def test_indexer_with_float16_is_refused(server: Server) -> None:
+    arguments = {"json_model_override_args": '{"index_topk": 2048}', "dtype": "float16"}
+    with (
+        pytest.raises(ValueError, match="the indexer"),
+        start_controller(replace(server, arguments=arguments)),
+    ):
         pass
 
 
@@ -267,11 +290,11 @@ def create_updater() -> Any:
     with mock.patch.object(weight_updater, "get_parallel"):
         return SchedulerWeightUpdaterManager(
             tp_worker=worker,
-            draft_worker=None,
             memory_saver_adapter=mock.Mock(),
             flush_cache=mock.Mock(),
             is_fully_idle=mock.Mock(),
             scheduler=mock.Mock(),
+            **{DRAFT_WORKER_FIELD: None},
         )
 
 

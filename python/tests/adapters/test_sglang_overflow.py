@@ -52,6 +52,7 @@ def test_quantized_model_is_cached_only_within_the_bound(server):
         ({"SGLANG_HUMMING_INPUT_QUANT_CONFIG": '{"dtype": "int8"}'}, {}),
         ({"SGLANG_MORI_DISPATCH_DTYPE": "fp8"}, {}),
         ({}, {"deepep_dispatcher_output_dtype": "int8"}),
+        ({}, {"json_model_override_args": '{"index_topk": 2048}'}),
     ],
 )
 def test_quantizer_outside_the_checkpoint_needs_the_bound(server, monkeypatch, variables, arguments):

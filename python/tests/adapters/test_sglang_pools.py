@@ -3,7 +3,7 @@
 import json
 import threading
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
@@ -173,24 +173,28 @@ def test_mamba_state_above_the_block_size_limit_is_split(server: Server) -> None
 def test_unknown_pool_is_refused(server: Server) -> None:
     with start_hybrid_controller(server, []) as controller:
         write_node(controller, 0, 4, [])
-        with pytest.raises(ValueError, match="host pool is 'indexer'"):
-            controller.storage_backend.register_mem_host_pool_v2(controller.storage_host_pool, "indexer")
+        with pytest.raises(ValueError, match="host pool is 'draft_swa'"):
+            controller.storage_backend.register_mem_host_pool_v2(controller.storage_host_pool, "draft_swa")
         assert controller.storage_backend.batch_exists(HASHES) == 0
 
 
 @contextmanager
-def start_tree(server: Server) -> Iterator[Any]:
+def start_tree(
+    server: Server, allocator: Any = None, slots: Sequence[Any] = (), **fields: Any
+) -> Iterator[Any]:
     arguments = {"hicache_storage_backend": "dynamic", "served_model_name": "model"}
     arguments |= {"hicache_storage_backend_extra_config": json.dumps(server.settings)}
     arguments |= {"hicache_storage_prefetch_policy": "wait_complete", "hicache_write_policy": "write_back"}
-    with configure_server(replace(server, arguments=server.arguments | arguments)):
+    with configure_server(replace(server, arguments=arguments | server.arguments)):
+        allocator = allocator or create_allocator(server, 2 * PAGE_COUNT)
+        fields.setdefault("req_to_token_pool", ReqToTokenPool(1, len(TOKENS), "cpu", False))
         parameters = CacheInitParams(
-            False,
-            ReqToTokenPool(1, len(TOKENS), "cpu", False),
-            create_allocator(server, 2 * PAGE_COUNT),
-            PAGE_TOKENS,
+            disable=False,
+            token_to_kv_pool_allocator=allocator,
+            page_size=allocator.page_size,
             tp_cache_group=torch.distributed.group.WORLD,
-            tree_slots=(TreeSlot(component="FULL", family=TREE_TOKEN),),
+            tree_slots=(TreeSlot(component="FULL", family=TREE_TOKEN), *slots),
+            **fields,
         )
         tree = UnifiedRadixCache(parameters)
         tree.init_hicache(get_server_args(), parameters)

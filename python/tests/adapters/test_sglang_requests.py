@@ -14,6 +14,7 @@ import msgspec
 import torch
 from sglang.srt.managers.embed_types import PositionalEmbeds
 from sglang.srt.managers.io_struct import SessionParams, TokenizedGenerateReqInput
+from sglang.srt.managers.kv_hints import KvHintAction, KvHintsEnvelope
 from sglang.srt.managers.req import Req
 from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle, InsertParams, MatchPrefixParams
 from sglang.srt.mem_cache.radix_cache import RadixKey
@@ -39,11 +40,11 @@ TOKENS = array("q", range(PAGE_COUNT * PAGE_TOKENS))
 DEFAULT_ONLY_FIELDS = {
     *("input_embeds", "positional_embed_overrides", "token_type_ids", "bidir_prefix_len", "decision_layout"),
     *("multi_item_delimiter_indices", "token_indices_to_pool", "dllm_config", "custom_logit_processor"),
-    *("session", "session_params", "kv_hints", "external_cache_hit_length", "external_cache_store_start"),
+    *("session", "session_params", "external_cache_hit_length", "external_cache_store_start"),
     *("mm_inputs", "need_wait_for_mm_inputs", "num_items_assigned", "encoder_urls", "mm_routing_labels"),
     # Blocks hold none of these outputs.
     *("return_hidden_states", "return_routed_experts", "routed_experts_start_len", "return_indexer_topk"),
-    *("return_pooled_hidden_states", "dimensions", "encoding_format"),
+    *("return_pooled_hidden_states", "dimensions", "encoding_format", "aux_output_keys"),
 }
 
 
@@ -73,7 +74,8 @@ def list_storage_calls(server, **fields):
 def test_every_request_field_of_this_release_has_been_reviewed():
     """Read what a new field does, then add it to the safe fields or to `DEFAULT_ONLY_FIELDS`."""
     names = {*inspect.signature(Req).parameters, *TokenizedGenerateReqInput.__struct_fields__}
-    assert names - SAFE_REQUEST_FIELDS == DEFAULT_ONLY_FIELDS
+    assert names - SAFE_REQUEST_FIELDS - DEFAULT_ONLY_FIELDS == set()
+    assert not SAFE_REQUEST_FIELDS & DEFAULT_ONLY_FIELDS
     assert set(SamplingParams.__struct_fields__) - SAFE_SAMPLING_FIELDS == {"beam_width"}
 
 
@@ -81,6 +83,21 @@ def test_ordinary_request_loads_and_stores(server):
     parameters = {"temperature": 0.5, "json_schema": "{}", "custom_params": {"thinking_budget": 9}}
     calls = list_storage_calls(server, parameters=parameters, return_logprob=True, priority=1, stream=True)
     assert calls == (True, True, True)
+
+
+def test_hints_of_a_router_keep_the_hit(server):
+    action = KvHintAction(action_id="1", action_type="kv.fetch", action_version="1.0")
+    hints = {"kv_hints": KvHintsEnvelope(protocol_version="0.1", message_id="1", actions=[action])}
+    assert list_storage_calls(server, message_fields=hints, **hints) == (True, True, True)
+    with start_tree(server) as tree:
+        assert not tree.forwards_kv_hint_actions(hints["kv_hints"])
+
+
+@pytest.mark.skipif("aux_output_keys" not in inspect.signature(Req).parameters, reason="needs SGLang 1.0.2")
+def test_request_fields_of_the_newer_release(server):
+    fields = {"initial_reasoning_state": "closed", "return_sampling_logprobs": True}
+    assert list_storage_calls(server, message_fields=fields, **fields) == (True, True, True)
+    assert list_storage_calls(server, aux_output_keys=("activation_monitors",)) == (False, False, False)
 
 
 @pytest.mark.parametrize(
@@ -92,6 +109,8 @@ def test_ordinary_request_loads_and_stores(server):
         ("custom_params", {"parameters": {"custom_params": {"window": 4}}}),
         ("beam_width", {"parameters": {"beam_width": 2}}),
         ("external_cache_hit_length", {"message_fields": {"external_cache_hit_length": 4}}),
+        ("mm_inputs", {"message_fields": {"mm_inputs": object()}}),
+        ("input_ids", {"vocab_size": len(TOKENS) - 1}),
         ("cache_salt", {"cache_salt": "\ud800"}),
         ("extra_key", {"extra_key": "kvfence-bypass:"}),
         ("lora_id", {"extra_key": "0" * 32, "lora_id": ""}),

@@ -14,7 +14,7 @@ from sglang.srt.distributed import communication_op, parallel_state
 from kvfence.adapters.common import find_caller_variable
 from kvfence.adapters.overflow_bound import is_overflow_excluded
 from kvfence.adapters.quantization import may_hide_nan
-from kvfence.adapters.sglang.server import may_have_fp8_kv, quantizes_messages
+from kvfence.adapters.sglang.server import has_indexer, may_have_fp8_kv, quantizes_messages
 
 _logger = logging.getLogger(__name__)
 
@@ -23,7 +23,7 @@ def has_quantizer() -> bool:
     """Return whether this server may turn NaN into a finite value."""
     model = runtime_context.process_model_config()
     has_mamba_with_fp8_kv = may_have_fp8_kv(model) and mambaish_config(model) is not None
-    return may_hide_nan(model) or quantizes_messages() or has_mamba_with_fp8_kv
+    return may_hide_nan(model) or quantizes_messages() or has_mamba_with_fp8_kv or has_indexer(model)
 
 
 def may_hide_overflow() -> bool:

@@ -14,7 +14,13 @@ from kvfence.adapters.sglang.chains import Chain
 
 _MAX_BLOCK_BYTES = 64 << 20
 _ATTENTION_POOLS = ("MHATokenToKVPoolHost", "MLATokenToKVPoolHost")
-_CLASSES_BY_POOL_NAME = {"kv": _ATTENTION_POOLS, "swa": _ATTENTION_POOLS, "mamba": ("MambaPoolHost",)}
+_CLASSES_BY_POOL_NAME = {
+    **dict.fromkeys(("kv", "swa", "draft"), _ATTENTION_POOLS),
+    "mamba": ("MambaPoolHost",),
+    "indexer": ("DSAIndexerPoolHost",),
+}
+# An FP8 key and a float32 scale, for each token and layer. The other formats compress tokens or use FP4.
+_INDEXER_TOKEN_BYTES = 128 + 4
 _LAYOUTS = ("layer_first", "page_first", "page_first_direct")
 
 
@@ -31,13 +37,13 @@ class HostPool:
     ) -> None:
         _check_pool(name, pool)
         self._pool = pool
-        self._is_mamba = name == "mamba"
+        self._name = name
         self._device_dtype = device_dtype
-        if self._is_mamba:
+        if name == "mamba":
             buffers = [buffer for buffer in pool.get_hybrid_pool_buffer() if buffer.numel()]
             geometry = repr([(buffer.dtype, tuple(buffer.shape[1:])) for buffer in buffers])
         else:
-            buffers = [pool.kv_buffer]
+            buffers = [pool.index_k_with_scale_buffer if name == "indexer" else pool.kv_buffer]
             geometry = f"layers {pool.start_layer}:{pool.end_layer}"
         self._regions = kvfence.Regions([view_bytes(buffer) for buffer in buffers])
         page_bytes = sum(pool.get_page_buffer_meta(torch.arange(pool.page_size))[1])
@@ -69,7 +75,10 @@ class HostPool:
     def is_finite(self, host_indices: Any) -> bool:
         """Return whether the pages hold neither NaN nor infinity."""
         pool = self._pool
-        if self._is_mamba:
+        if self._name == "indexer":
+            # Its quantizer hides NaN, so the server has passed the overflow bound.
+            return True
+        if self._name == "mamba":
             return all(
                 is_finite(view_bytes(tensor.contiguous()), str(tensor.dtype))
                 for index in host_indices[:: pool.page_size].tolist()
@@ -88,12 +97,28 @@ class HostPool:
         ]
 
 
+def is_always_sharded(name: str, pool: Any) -> bool:
+    """Return whether each rank has its own part of the pool's state, even beside replicated MLA pages."""
+    return name == "mamba" or (name == "draft" and type(pool).__name__ != "MLATokenToKVPoolHost")
+
+
 def _check_pool(name: str, pool: Any) -> None:
     refusals = Refusals("SGLang")
-    remedy = "use a model with full attention, MLA, sliding windows or Mamba state, and the default pools"
+    remedy = "use the default pools, with full attention, MLA, sliding windows, Mamba or an FP8 indexer"
     refusals.require_one_of("the name of a host pool", name, _CLASSES_BY_POOL_NAME, remedy)
     refusals.raise_if_any()
     refusals.require_one_of(f"the {name} host pool", type(pool).__name__, _CLASSES_BY_POOL_NAME[name], remedy)
     refusals.require_one_of("the host layout", pool.layout, _LAYOUTS, "change --hicache-mem-layout")
     refusals.refuse_if(getattr(pool, "slot_state_buffers", ()), "the Mamba pool has side states", remedy)
+    if name == "indexer":
+        refusals.refuse_if(
+            pool.size_per_token != pool.layer_num * _INDEXER_TOKEN_BYTES,
+            "the indexer does not have one FP8 key for each token",
+            remedy,
+        )
+        refusals.refuse_if(
+            pool.layout == "layer_first",
+            "SGLang passes a back end no pages of an indexer with the layout layer_first",
+            "change --hicache-mem-layout",
+        )
     refusals.raise_if_any()

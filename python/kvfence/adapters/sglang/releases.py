@@ -2,4 +2,4 @@
 
 from kvfence.adapters.releases import Releases
 
-RELEASES = Releases("sglang", ["1.0.1"])
+RELEASES = Releases("sglang", ["1.0.1", "1.0.2"])

@@ -1,7 +1,7 @@
 """Decides which SGLang requests may use the cache, and keeps the pages of all others out of it.
 
 A field is *safe* if the page key covers it, or if it acts only on scheduling or after the logits.
-test_sglang_requests.py lists the other fields of the tested release.
+test_sglang_requests.py lists the other fields of the tested releases.
 
 A request that bypasses the cache gets a marked `extra_key`. SGLang's tree keeps each key's pages separate,
 and neither prefetches nor backs up those of a marked key. A request that could affect others in spite of
@@ -10,6 +10,7 @@ that is rejected.
 
 import functools
 import inspect
+import math
 import re
 import time
 from array import array
@@ -44,7 +45,11 @@ SAFE_REQUEST_FIELDS = {
     *("time_stats", "metrics_collector", "no_logs", "vocab_size", "eos_token_ids", "require_reasoning"),
     *("return_logprob", "logprob_start_len", "top_logprobs_num", "token_ids_logprob", "return_entropy"),
     *("token_ids_logprob_rows", "return_flat_raw_top_logprobs", "return_sampling_mask"),
-    *("sampling_logprobs_mode", "return_bytes", "pp_prefetch_ticketed"),
+    *("sampling_logprobs_mode", "return_bytes", "pp_prefetch_ticketed", "return_sampling_logprobs"),
+    # It acts on the grammar and on the count of reasoning tokens.
+    "initial_reasoning_state",
+    # SGLang only passes a router's hints to a back end that asks for them, and this one does not.
+    "kv_hints",
     # A prefill server computes the state itself. A decode server is refused.
     *("bootstrap_host", "bootstrap_port", "bootstrap_room", "bootstrap_pair_key", "disagg_mode"),
     *("decode_tp_size", "disagg_prefill_dp_rank"),
@@ -55,7 +60,7 @@ SAFE_SAMPLING_FIELDS = {
     *("stop", "stop_token_ids", "stop_regex", "stop_strs", "stop_regex_strs", "stop_str_max_len"),
     *("stop_regex_max_len", "ignore_eos", "no_stop_trim", "skip_special_tokens", "stream_interval"),
     *("json_schema", "regex", "ebnf", "ebnf_full_assistant", "structural_tag", "is_normalized"),
-    *("spaces_between_special_tokens", "custom_params"),
+    *("spaces_between_special_tokens", "custom_params", "stop_token_ids_only", "ignore_stop_in_reasoning"),
 }
 # SGLang's chat endpoint sets these. They act on the grammar, or select a peer for another back end.
 _CUSTOM_PARAMETERS: Mapping[str, Callable[[Any], bool]] = dict.fromkeys(
@@ -151,6 +156,9 @@ def _find_bypass_reason(request: Any, arguments: Mapping[str, Any]) -> str | Non
         or (message and find_unsafe_field(read_fields(message), SAFE_REQUEST_FIELDS, _MESSAGE_DEFAULTS))
     ):
         return str(name)
+    # SGLang marks the positions of media with such ids, and replaces them throughout a batch.
+    if np.max(arguments["origin_input_ids"] or [0]) >= (arguments.get("vocab_size") or math.inf):
+        return "input_ids"
     if not are_options_safe(parameters.custom_params, _CUSTOM_PARAMETERS):
         return "custom_params"
     # A caller can set `lora_id`. With a shorter one, `extra_key` could supply the rest of an adapter's id.

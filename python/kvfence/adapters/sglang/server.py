@@ -32,6 +32,9 @@ _IDENTITY_ARGUMENTS = frozenset(
         *("lora_target_modules", "mamba_backend", "mamba_ssm_dtype", "linear_attn_backend"),
         *("linear_attn_decode_backend", "linear_attn_prefill_backend", "moe_runner_backend"),
         *("moe_a2a_backend", "deepep_dispatcher_output_dtype", "enable_quant_communications", "ep_size"),
+        *("rocm_quick_reduce_quantization", "speculative_algorithm", "speculative_draft_attention_backend"),
+        *("speculative_attention_mode", "speculative_draft_model_quantization"),
+        *("speculative_moe_runner_backend", "speculative_moe_a2a_backend"),
         "model_loader_extra_config",  # Its `pattern` selects the files.
     }
 )
@@ -58,12 +61,20 @@ _NEUTRAL_ARGUMENTS = frozenset(
         *("hicache_write_policy", "hicache_io_backend", "hicache_mem_layout", "hicache_storage_backend"),
         *("hicache_storage_prefetch_policy", "hicache_storage_backend_extra_config"),
         *("hicache_storage_prefetch_retry_poll_interval", "hicache_storage_prefetch_retry_max_attempts"),
+        *("speculative_draft_model_path", "speculative_draft_model_revision", "speculative_token_map"),
+        *("speculative_num_steps", "speculative_eagle_topk", "speculative_num_draft_tokens"),
+        *("speculative_ngram_min_bfs_breadth", "speculative_ngram_max_bfs_breadth"),
+        *("speculative_ngram_match_type", "speculative_ngram_max_trie_depth", "speculative_ngram_capacity"),
     }
 )
 # SGLang may set these itself, or their namespace is neutral otherwise. Each has its accepted values and
 # the reason to refuse the others.
 _RESTRICTED_ARGUMENTS: Mapping[str, tuple[tuple[object, ...], str]] = {
-    "speculative_algorithm": ((None,), "a page could depend on later tokens"),
+    # An EAGLE drafter's state depends on the next token, which SGLang then includes in the page key.
+    "speculative_algorithm": (
+        (None, "EAGLE", "EAGLE3", "NEXTN", "NGRAM"),
+        "a page of the drafter could depend on tokens that its key does not cover",
+    ),
     "dllm_algorithm": ((None,), "attention is not causal"),
     "enable_mis": ((False,), "the attention mask depends on the request"),
     "enable_encoder_swa_bounded_replay": ((None, False), "the state is approximated"),
@@ -76,11 +87,15 @@ _RESTRICTED_ARGUMENTS: Mapping[str, tuple[tuple[object, ...], str]] = {
         "with a storage back end, a session's second turn ends the server",
     ),
     "forward_hooks": ((None,), "a hook can change the state"),
+    "activation_monitors": ((None,), "a monitor's code can change the state"),
     "load_format": (
         ("auto", "safetensors", "fastsafetensors", "pt", "mistral", "gguf", "sharded_state"),
         "the weights must come from the model's files",
     ),
 }
+# These write a window's state to its own pool, but read it at the indices of the full pool. The two differ
+# after a hit.
+_BACKENDS_WITHOUT_WINDOW_POOL = ("torch_native",)
 _EXPERT_FIELDS = ("num_experts", "num_local_experts", "n_routed_experts")
 # The packages that supply kernels or model code.
 _KERNEL_PACKAGES = (
@@ -102,24 +117,26 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
     """Raise `ValueError` with every reason for which the back end is not known to be safe."""
     RELEASES.require_accepted(config.extra_config)
     refusals = Refusals("SGLang")
-    model = runtime_context.process_model_config()
-    refusals.require_model(model.hf_text_config.to_dict(), verified_model_type=verified_model_type)
     refusals.refuse_if(
         not config.extra_config.get("interface_v1"), "the setting interface_v1 is not 1", "set it to 1"
-    )
-    refusals.refuse_if(
-        model.is_multimodal,
-        "the model is multimodal, and no test shows that the page key identifies media",
-        "serve it with --disable-multimodal",
-    )
-    refusals.refuse_if(not model.is_generation, "the model is not generative", "use a causal language model")
-    refusals.refuse_if(
-        getattr(model, "model_weights", None), "the weights are remote", "load them from a local directory"
     )
     refusals.refuse_if(
         config.attn_cp_size > 1 or config.dcp_size > 1 or config.kv_sharded_store,
         "context parallelism is enabled",
         "disable it",
+    )
+    refusals.refuse_if(config.should_split_heads, "tp_lcm_size splits the heads of a page", "remove it")
+    add_server_refusals(refusals, verified_model_type)
+    refusals.raise_if_any()
+
+
+def add_server_refusals(refusals: Refusals, verified_model_type: str | None) -> None:
+    """Add the reasons that the server's arguments and the model's configuration show."""
+    model = runtime_context.process_model_config()
+    refusals.require_model(model.hf_text_config.to_dict(), verified_model_type=verified_model_type)
+    refusals.refuse_if(not model.is_generation, "the model is not generative", "use a causal language model")
+    refusals.refuse_if(
+        getattr(model, "model_weights", None), "the weights are remote", "load them from a local directory"
     )
     refusals.require_token_scales(
         _has_batch_scale(model), "use a quantization with static, per-token or per-block activation scales"
@@ -130,6 +147,19 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
         "dtype is float16, and the ranks quantize their messages, which makes the NaN of an overflow finite",
         "set dtype to bfloat16",
     )
+    refusals.refuse_if(
+        model.dtype == torch.float16 and has_indexer(model),
+        "dtype is float16, and the indexer quantizes its keys, which makes the NaN of an overflow finite",
+        "set dtype to bfloat16",
+    )
+    backends = {get_argument(f"{phase}attention_backend") for phase in ("", "prefill_", "decode_")}
+    refusals.refuse_if(
+        model.is_hybrid_swa
+        and not get_argument("disable_hybrid_swa_memory")
+        and backends.intersection(_BACKENDS_WITHOUT_WINDOW_POOL),
+        "the attention back end torch_native reads the wrong pages of a sliding window after a hit",
+        "add --disable-hybrid-swa-memory, or use another --attention-backend",
+    )
     plugins = list_plugins(GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     plugins += filter(None, [os.environ.get("SGLANG_EXTERNAL_MODEL_PACKAGE")])
     refusals.refuse_if(
@@ -137,9 +167,13 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
         f"the plugins {plugins} can change the model, or write its weights without an update method",
         "uninstall them, and unset SGLANG_EXTERNAL_MODEL_PACKAGE",
     )
-    refusals.refuse_if(config.should_split_heads, "tp_lcm_size splits the heads of a page", "remove it")
+    _check_arguments(refusals)
+
+
+def _check_arguments(refusals: Refusals) -> None:
     for name, (accepted, reason) in _RESTRICTED_ARGUMENTS.items():
-        refusals.require_one_of(name, get_argument(name), accepted, f"change it, because {reason}")
+        if name in _get_namespaces():
+            refusals.require_one_of(name, get_argument(name), accepted, f"change it, because {reason}")
     # Only what the operator passed: the effective values also differ by what SGLang derives from the model.
     arguments = runtime_context.get_server_args()
     defaults = type(arguments)(model_path=arguments.model_path)
@@ -152,7 +186,6 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
             f"the server argument {name} is {value!r}, and its effect on the state is not known",
             "remove it",
         )
-    refusals.raise_if_any()
 
 
 def describe_server(config: Any) -> dict[str, str]:
@@ -181,6 +214,7 @@ def describe_server(config: Any) -> dict[str, str]:
             model.dtype,
             model.quantization,
             model.context_len,
+            model.is_multimodal,
         ),
         "processor": describe_processor(get_argument("device") or "cpu"),
         "arguments": compute_digest(arguments),
@@ -193,6 +227,11 @@ def may_have_fp8_kv(model: Any) -> bool:
     """With the `kv_cache_dtype` `auto`, the quantized checkpoint of the `ModelConfig` can select FP8."""
     kv_dtype = get_argument("kv_cache_dtype")
     return "fp8" in kv_dtype or (kv_dtype == "auto" and _has_kv_cache_scheme(model))
+
+
+def has_indexer(model: Any) -> bool:
+    """Return whether the `ModelConfig` has sparse attention, which selects tokens by quantized keys."""
+    return bool(getattr(model.hf_text_config, "index_topk", None))
 
 
 def quantizes_messages() -> bool:

@@ -27,7 +27,7 @@ from kvfence.adapters.sglang.chains import Chain, ChainIndex, create_chain
 from kvfence.adapters.sglang.clear_request import CLEAR_ERROR, install_clear_reply
 from kvfence.adapters.sglang.disabled_storage import DisabledStorage
 from kvfence.adapters.sglang.overflow import may_hide_overflow
-from kvfence.adapters.sglang.pools import HostPool
+from kvfence.adapters.sglang.pools import HostPool, is_always_sharded
 from kvfence.adapters.sglang.prefix_times import PrefixTimes, install_insertion_hooks
 from kvfence.adapters.sglang.requests import install_request_guard
 from kvfence.adapters.sglang.server import check_server, describe_server
@@ -50,6 +50,9 @@ install_clear_reply()
 
 class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
     """The class that `class_name` names. Each host pool of each rank has its own identity."""
+
+    # With it, SGLang backs up a drafter's heads from every rank, even beside replicated MLA pages.
+    rank_keyed_mha_drafts = True
 
     def __new__(cls, config: HiCacheStorageConfig, _factory_arguments: Any = None) -> Any:
         """Return a `DisabledStorage` for a refused server that has the setting `serve_if_refused`."""
@@ -90,8 +93,9 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
         """Derive the identity of `host_pool` and register its memory."""
         name, config = str(host_pool_name), self._config
-        # One rank writes a replicated page and all ranks read it. Mamba state is sharded even beside MLA.
-        rank = "replicated" if config.is_rank_replicated and name != "mamba" else config.tp_rank
+        # One rank writes a replicated page and all ranks read it.
+        is_replicated = config.is_rank_replicated and not is_always_sharded(name, host_pool)
+        rank = "replicated" if is_replicated else config.tp_rank
         create_identity = functools.partial(
             kvfence.Identity, self._tenant, self._model_version, block_tokens=self.mem_pool_host.page_size
         )

@@ -6,7 +6,7 @@ import re
 from sglang.srt.environ import Envs
 
 # Variables of SGLang and its kernel libraries select kernels, number formats and simulated routing.
-_PREFIXES = ("SGLANG_", "SGL_", "AITER_", "DUMPER_", "FLA_", "FLASHINFER_", "TRTLLM_")
+_PREFIXES = ("SGLANG_", "SGL_", "AITER_", "DUMPER_", "FLA_", "FLASHINFER_", "TRTLLM_", "ROCM_QUICK_")
 # Replicas differ in these, which name addresses, ranks, credentials, logs and caches. Elsewhere in a name,
 # LOG can be a logarithm, RANK a size at which the kernel changes, and MOONCAKE the dispatch to the experts.
 _DEPLOYMENT_PATTERN = re.compile(

@@ -12,7 +12,12 @@ from sglang.srt.model_executor.weight_checker import WeightChecker
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import CallCounter, compute_digest, find_caller_variable
 from kvfence.adapters.held_files import UnverifiedWeightsError
-from kvfence.adapters.sglang_plugin import get_launch_files, get_supplement_digest, list_weight_sources
+from kvfence.adapters.sglang_plugin import (
+    get_launch_files,
+    get_supplement_digest,
+    list_supplement_sources,
+    list_weight_sources,
+)
 from kvfence.adapters.weight_files import ModelFiles, gather_from_group
 from kvfence.adapters.weights import compute_weights_digest
 
@@ -34,14 +39,13 @@ def count_weight_updates() -> int:
 
 
 def compute_server_weights_digest() -> str:
-    """Return a digest of the model, the KV scales and the LoRA adapters whose ids are not random.
+    """Return a digest of the model, its drafter, the KV scales and the LoRA adapters with fixed ids.
 
     Raise `UnverifiedWeightsError` on all ranks if one cannot prove which files it loaded.
     """
-    sources = list_weight_sources()
     if runtime_context.publish_role() != "scheduler":
         # SGLang loads a model only in a scheduler process. A bare cache controller has no load to race with.
-        with closing(ModelFiles(sources)) as files:
+        with closing(ModelFiles(list_weight_sources())) as files:
             files.open_present_files()
             digest = files.compute_digest()
     elif (scheduler := _find_scheduler()).is_initializing:
@@ -49,7 +53,7 @@ def compute_server_weights_digest() -> str:
     else:
         digest = _hash_running_model(scheduler)
     # SGLang derives the id of a LoRA adapter from its path.
-    return compute_digest(digest, [each.model for each in sources[1:]])
+    return compute_digest(digest, [each.model for each in list_supplement_sources()])
 
 
 def _hash_launch_files() -> str:
@@ -75,6 +79,8 @@ def _hash_running_model(scheduler: Any) -> str:
     quantization = runtime_context.process_model_config().quantization
     refusals.require_one_of("quantization", quantization, (None, "fp8"), at_launch)
     refusals.require_one_of("pp_size", runtime_context.get_parallel().pp_size, (1,), at_launch)
+    algorithm = runtime_context.get_spec().speculative_algorithm
+    refusals.require_one_of("speculative_algorithm", algorithm, (None, "NGRAM"), at_launch)
     refusals.refuse_if(
         runtime_context.is_control_broadcast_local(), "the ranks do not attach at the same time", at_launch
     )
