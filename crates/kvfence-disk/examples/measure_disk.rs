@@ -14,10 +14,11 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::location::Placement;
+use kvfence_core::membership::RestartKey;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
-use kvfence_disk::io::checkpoint::{ImportedIndex, RestartKey};
+use kvfence_disk::io::checkpoint::{ImportedIndex, write_checkpoint};
 use kvfence_disk::io::{
     Device, DiskTier, DriveFile, Host, PinnedBlock, READER_THREAD_COUNT, ReadBuffer, SecretMemory,
     create_state,
@@ -249,10 +250,10 @@ fn measure_index(path: &Path, entry_count: u64) -> Result<()> {
         }
         Ok(())
     })?;
-    let key = RestartKey::generate();
+    let key = RestartKey([1; 32].into());
     measure("export", "million", millions, || {
         let file = File::create_new(path)?;
-        tier.write_checkpoint(&file, &key, AgeOrigin(0), b"")?;
+        write_checkpoint(tier.shared_state(), &file, &key, AgeOrigin(0), b"")?;
         Ok(file.sync_data()?)
     })?;
     println!("checkpoint_bytes_per_entry={}", path.metadata()?.len() / entry_count);
@@ -261,7 +262,7 @@ fn measure_index(path: &Path, entry_count: u64) -> Result<()> {
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
     let mut state = measure("import", "million", millions, || {
         let state = create_state(config, store.get_time())?;
-        Ok(ImportedIndex::read(file, &key, state, AgeOrigin(0), || CommitId(0))?.apply_purges([]))
+        Ok(ImportedIndex::read(file, &key, state, AgeOrigin(0), || CommitId(0))?.into_state())
     })?;
     assert_eq!(state.count_entries() as u64, entry_count);
     measure("close", "million", millions, || {

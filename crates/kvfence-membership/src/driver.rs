@@ -109,6 +109,7 @@ impl Driver {
 
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
         let needs_fingerprints = self.store.as_ref().is_some_and(|store| !store.checks_secret());
+        self.machine.set_restart_timeout(self.hooks.get_restart_timeout());
         loop {
             if needs_fingerprints {
                 self.update_fingerprints();
@@ -117,6 +118,7 @@ impl Driver {
                 self.machine.record_overload(read_clock());
             }
             self.machine.set_handed_over_revision(self.hooks.get_handed_over_revision());
+            self.machine.set_claimed_epoch(self.hooks.get_claimed_epoch());
             let is_polled = self.leave_deadline.is_some() || self.hooks.is_making_progress();
             if is_polled {
                 let now = read_clock();
@@ -219,6 +221,8 @@ impl Driver {
                 tracing::info!(%epoch, "joined the ring");
                 self.hooks.begin_epoch(epoch, history);
             }
+            Output::SetRestartKey(key) => self.hooks.set_restart_key(key),
+            Output::FinishClaim(epoch, result) => self.hooks.finish_claim(epoch, result),
             Output::EndEpoch => {
                 tracing::info!("the epoch has ended; dropping all blocks");
                 self.hooks.end_epoch();

@@ -1,10 +1,10 @@
 //! What the membership thread asks of its node.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use kvfence_core::lease::Lease;
-use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
+use kvfence_core::membership::{ClaimError, PurgeHistory, PurgePosition, PurgeScope, Release, RestartKey};
 use kvfence_core::ring::{Epoch, Ring};
 
 /// The node as the membership thread sees it. Calls come from that one thread and delay heartbeats,
@@ -29,6 +29,18 @@ pub trait NodeHooks: Send + Sync {
     /// Returns the highest `RingVersion::member_revision` under which the current epoch has handed over all of its
     /// blocks and reservations, or 0.
     fn get_handed_over_revision(&self) -> u64;
+    /// Returns for how long peers may keep the key of an epoch's disk. With zero, they get none. It is read once.
+    fn get_restart_timeout(&self) -> Duration {
+        Duration::ZERO
+    }
+    /// Records the key that the new epoch deposits.
+    fn set_restart_key(&self, _key: RestartKey) {}
+    /// Returns the earlier epoch whose disk the node has yet to import or discard. It stays `Standby` until then.
+    fn get_claimed_epoch(&self) -> Option<Epoch> {
+        None
+    }
+    /// Starts to import the disk of `epoch`, or discards it.
+    fn finish_claim(&self, _epoch: Epoch, _result: Result<Release, ClaimError>) {}
     /// Whether the data path works. Heartbeats stop while it does not.
     fn is_making_progress(&self) -> bool;
     /// Whether the node rejects requests for lack of CPU time. Checks of its address may then time out in its queues.

@@ -1,6 +1,7 @@
 //! Connects the node's state to sockets, threads and clocks.
 
 pub(crate) mod admin;
+pub(crate) mod checkpoint;
 mod connection;
 pub(crate) mod disk;
 pub(crate) mod listener;

@@ -20,6 +20,7 @@ pub use config::file::{apply_config_file, watch_config_file};
 pub use config::flags::{NodeConfig, SecurityOptions, read_secrets};
 pub use config::policies::{PolicyOptions, list_max_age_tenants, parse_duration};
 pub use config::security::SecurityFiles;
+pub use io::checkpoint::{decode_checkpoint, decode_epoch, encode_checkpoint};
 pub use run::{NodeInfo, run_node, run_reloadable_node};
 pub use state::node::NodeState;
-pub use state::{handover, schedule, session, store};
+pub use state::{handover, retention, schedule, session, store};

@@ -20,6 +20,7 @@ use crate::arena::Arena;
 use crate::config::flags::NodeConfig;
 use crate::config::security::SecurityFiles;
 use crate::io::admin::serve_admin;
+use crate::io::checkpoint::CheckpointFile;
 use crate::io::disk::OpenDisk;
 use crate::io::listener::{raise_descriptor_limit, serve_clients};
 use crate::io::node::Node;
@@ -78,7 +79,12 @@ pub async fn run_reloadable_node(
     let connection_limit = raise_descriptor_limit(thread_count).min(config.max_connections);
     let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
     let disk = OpenDisk::open(&config.disk, config.memory)?;
-    let arena = workers.spawn(async move { Arena::new(config.memory) }).await??;
+    let checkpoint = config.disk.disk.first().map(|file| CheckpointFile::new(&file.path));
+    let previous_epoch = checkpoint.as_ref().map(CheckpointFile::read_epoch);
+    // The blocks of a checkpoint are misses until the node has joined, so it does not wait for its memory first.
+    let create_arena = if matches!(previous_epoch, Some(Ok(_))) { Arena::map_on_demand } else { Arena::new };
+    let arena = workers.spawn(async move { create_arena(config.memory) }).await??;
+    let prefault = prefault_arena(arena.clone());
     let memory_bytes = arena.capacity_bytes();
     policies.log_limits();
     let mut context = StoreContext::new(arena, policies, rand::random());
@@ -88,7 +94,14 @@ pub async fn run_reloadable_node(
     let member_timeout = config.membership.get_timing().member_timeout;
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
     node.start_maintenance().context("cannot start the maintenance thread")?;
-    let _disk_tier = disk.map(|disk| disk.start(node.state())).transpose()?;
+    let disk_tier = disk.map(|disk| disk.start(node.state())).transpose()?;
+    if let Some((checkpoint, previous_epoch)) = checkpoint.clone().zip(previous_epoch) {
+        node.state().start_retention(config.disk.get_restart_timeout(), previous_epoch, read_clock());
+        if node.state().get_claimed_epoch().is_none() {
+            checkpoint.delete();
+        }
+        node.attach_checkpoint(checkpoint);
+    }
     let moves = run_moves(node.clone())?;
     let membership = Arc::new(Membership::start(
         config.membership,
@@ -139,7 +152,8 @@ pub async fn run_reloadable_node(
         }
     };
     tokio::select! {
-        () = supervise => Ok(()),
+        () = supervise => {}
+        Err(error) = prefault => return Err(error),
         never = follow_secrets(&node, Membership::clone(&membership), &security_files, client_security) => match never {},
         never = watch_memory_handover(&node, &membership) => match never {},
         never = moves => match never {},
@@ -147,6 +161,23 @@ pub async fn run_reloadable_node(
         never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},
         never = serve_optional_admin => match never {},
     }
+    if let Some((checkpoint, disk_tier)) = checkpoint.zip(disk_tier) {
+        // The epoch has not ended if the leave has timed out.
+        _ = node.state().end_epoch(read_clock());
+        checkpoint.save_records(node.state(), disk_tier).await;
+    }
+    Ok(())
+}
+
+/// Makes the arena resident on other threads, unless it is.
+async fn prefault_arena(arena: Arc<Arena>) -> anyhow::Result<()> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let prefault = move || _ = sender.send(arena.prefault());
+    std::thread::Builder::new()
+        .name("kvfence-prefault".into())
+        .spawn(prefault)
+        .context("cannot start the prefault")?;
+    Ok(receiver.await??)
 }
 
 /// Keeps the node's token and the secrets that it accepts in line with the secret file and with the node's ring.

@@ -5,6 +5,7 @@ mod disk_waiters;
 pub mod handover;
 pub(crate) mod load_shedder;
 pub(crate) mod node;
+pub mod retention;
 pub mod schedule;
 pub mod session;
 pub(crate) mod shared_scheduler;

@@ -184,6 +184,14 @@ declare_status! {
         read_error_count: u64 => Counter("disk_errors", operation = "read"),
         /// Writes that failed.
         write_error_count: u64 => Counter("disk_errors", operation = "write"),
+        /// What became of the previous epoch's blocks: `kept`, `pending`, or why they are lost.
+        last_import: String,
+        /// Epochs that kept the disk after a restart or a pause.
+        import_count: u64 => Counter("disk_imports"),
+        /// The blocks that those epochs kept.
+        imported_blocks: u64 => Counter("disk_imported_blocks"),
+        /// Times that the node did not keep its disk, including its first start.
+        empty_starts: BTreeMap<String, u64> => Counter("disk_empty_starts"),
         /// The drives, in the order of `--disk`.
         drives: Vec<DriveStatus>,
     }

@@ -65,7 +65,7 @@ fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
     if !disk_rows.is_empty() {
         print_line("")?;
         print_table(
-            ["NODE", "DISK", "USED", "BLOCKS", "INDEX", "WRITTEN", "READ", "ERRORS"],
+            ["NODE", "DISK", "USED", "BLOCKS", "INDEX", "WRITTEN", "READ", "ERRORS", "IMPORT"],
             disk_rows.into_iter(),
         )?;
     }
@@ -90,14 +90,24 @@ fn convert_to_json(snapshot: &MemberSnapshot) -> Value {
     })
 }
 
-fn format_disk_row(snapshot: &MemberSnapshot) -> Option<[String; 8]> {
+fn format_disk_row(snapshot: &MemberSnapshot) -> Option<[String; 9]> {
     let ([size, used, blocks], disk) =
         (snapshot.format_disk()?, snapshot.status.as_ref().ok()?.disk.as_ref()?);
     let index = format_percentage(disk.index_bytes as f64, disk.index_capacity_bytes as f64);
     let [written, read] =
         [disk.written_bytes + disk.copied_bytes, disk.read_bytes].map(|bytes| ByteSize(bytes).to_string());
     let errors = (disk.read_error_count + disk.write_error_count).to_string();
-    Some([snapshot.member.name.to_string(), size, used, blocks, index, written, read, errors])
+    Some([
+        snapshot.member.name.to_string(),
+        size,
+        used,
+        blocks,
+        index,
+        written,
+        read,
+        errors,
+        disk.last_import.clone(),
+    ])
 }
 
 fn format_row(snapshot: &MemberSnapshot) -> [String; 12] {

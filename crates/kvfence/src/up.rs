@@ -37,6 +37,9 @@ pub struct UpOptions {
     /// Most memory for each node's index of its file [default: 1/32 of --memory]
     #[arg(long, value_name = "SIZE", requires = "disk")]
     disk_index_memory: Option<ByteSize>,
+    /// Longest restart or pause after which a node keeps its blocks on disk; 0s keeps none [default: 15m]
+    #[arg(long, value_name = "DURATION", requires = "disk")]
+    restart_timeout: Option<String>,
     /// Port of the coordinator, which the nodes' ports follow; 0 picks free ports
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     base_port: u16,
@@ -127,7 +130,9 @@ fn prepare_disk(options: &UpOptions) -> Result<Vec<String>> {
     }
     let write_limit = options.disk_write_limit.as_ref().map(|rate| format!("--disk-write-limit={rate}"));
     let index_memory = options.disk_index_memory.map(|size| format!("--disk-index-memory={}", size.0));
-    Ok(write_limit.into_iter().chain(index_memory).collect())
+    let restart_timeout =
+        options.restart_timeout.as_ref().map(|timeout| format!("--restart-timeout={timeout}"));
+    Ok([write_limit, index_memory, restart_timeout].into_iter().flatten().collect())
 }
 
 fn format_security_arguments(security: &SecurityOptions) -> Vec<String> {

@@ -39,6 +39,7 @@ define_scenario_tests! {
     corruption: "corruption",
     credentials: "credentials",
     disk: "disk",
+    disk_restart: "disk-restart",
     drain_faults: "drain-faults",
     duplicate_puts: "duplicate-puts",
     etcd_store_cutoff: "store-cutoff" "--etcd",

@@ -28,7 +28,7 @@ pub enum Violation {
     WrongBytes,
     /// I2: a hit is a put without a commit, or one that the node refused.
     UncommittedHit,
-    /// I3: a block reached the epoch that served or sent it by neither its put nor a chain of moves.
+    /// I3: a block reached the epoch that served or sent it by neither its put nor a chain of moves and imports.
     CrossedEpoch,
     /// I3: a node committed a moved block after the removal of the sender's epoch or of its own.
     MovedAfterRemoval,
@@ -76,6 +76,8 @@ pub struct Counters {
     pub rejected_hit_count: u64,
     pub commit_count: u64,
     pub disk_read_count: u64,
+    pub import_count: u64,
+    pub imported_block_count: u64,
     pub move_get_count: u64,
     pub move_count: u64,
     pub moved_hit_count: u64,
@@ -103,6 +105,8 @@ impl std::ops::AddAssign for Counters {
         self.rejected_hit_count += other.rejected_hit_count;
         self.disk_read_count += other.disk_read_count;
         self.commit_count += other.commit_count;
+        self.import_count += other.import_count;
+        self.imported_block_count += other.imported_block_count;
         self.move_get_count += other.move_get_count;
         self.move_count += other.move_count;
         self.moved_hit_count += other.moved_hit_count;
@@ -272,6 +276,20 @@ impl Checker {
         self.report_if(is_fenced && !self.has_frozen_clock(receiver), Violation::MovedAfterRemoval);
         let has_lease_ended = now >= self.epochs[&sender].latest_lease_end;
         self.report_if(has_lease_ended && !has_frozen_clock, Violation::MovedAfterLease);
+    }
+
+    /// Records that `target` has imported `payloads` from the disk of `source`. No member held them until `now`.
+    pub fn record_import(&mut self, (source, target): (Epoch, Epoch), payloads: Vec<Payload>, now: Duration) {
+        self.counters.import_count += 1;
+        self.counters.imported_block_count += payloads.len() as u64;
+        self.blocks_lost_at = now;
+        for payload in payloads {
+            let attempt =
+                &mut self.attempts[decode_attempt_id(&payload).expect("the drive has a put's bytes")];
+            let has_crossed_epoch = !attempt.has_reached(source);
+            attempt.receivers.push(target);
+            self.report_if(has_crossed_epoch, Violation::CrossedEpoch);
+        }
     }
 
     /// Whether no response under `epoch` may pass a final check any more.

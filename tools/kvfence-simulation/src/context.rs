@@ -14,6 +14,7 @@ use crate::fault::Defect;
 use crate::host_cache::HostCache;
 use crate::message::{Message, NodeMessage};
 use crate::network::{HostId, Link, Network};
+use crate::node::DriveContent;
 use crate::workload::{ClientGroup, Workload};
 
 /// A world that needs more memory has its own arena.
@@ -144,6 +145,8 @@ pub struct Context {
     pub node_hosts: Vec<HostId>,
     pub groups: Vec<ClientGroup>,
     pub host_caches: BTreeMap<HostId, HostCache>,
+    /// The drive and the checkpoint of each host, as of its last planned exit.
+    pub saved_disks: BTreeMap<HostId, (DriveContent, Vec<u8>)>,
     /// The number of control messages and health transitions, by name.
     pub event_counts: BTreeMap<&'static str, u64>,
     /// A restart or a restore of the store ends all connections to it.

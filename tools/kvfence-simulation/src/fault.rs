@@ -87,6 +87,12 @@ pub enum Defect {
     IgnoreSenderLease,
     /// The receiver of a move replaces the writer's checksum by that of the received bytes.
     SkipChecksumInMove,
+    /// A node imports the disk of its previous epoch although no peer has released its key.
+    ImportWithoutRelease,
+    /// A node takes its own last purge as that of the checkpoint.
+    SkipPurgeInImport,
+    /// A node ignores the time that has passed since its predecessor's clock began.
+    ResetAgeInImport,
     /// The node takes every answer of a remover as a promise.
     TreatDeclineAsPromise,
     /// A wiped store starts as a new cluster, without a quarantine.

@@ -92,10 +92,30 @@ pub fn run_fuzzed_seed(seed: u64) -> Summary {
     })
 }
 
+/// Runs one random schedule on drives, in which a node is often absent during other faults.
+pub fn run_restart_seed(seed: u64) -> Summary {
+    let adjust = |settings: &mut Settings, _: &mut Noise, random: &mut SmallRng| {
+        settings.disk = Some(draw_disk_settings(random));
+        // A block must be able to outlive an absence.
+        settings.max_age = settings.max_age.map(|max_age| max_age * 5);
+    };
+    run_extended_schedule(seed, None, adjust, run_absence)
+}
+
 fn run_schedule(
     seed: u64,
     defect: Option<Defect>,
     adjust: impl FnOnce(&mut Settings, &mut Noise, &mut SmallRng),
+) -> Summary {
+    run_extended_schedule(seed, defect, adjust, |_, _| {})
+}
+
+/// Calls `extend` before each fault.
+fn run_extended_schedule(
+    seed: u64,
+    defect: Option<Defect>,
+    adjust: impl FnOnce(&mut Settings, &mut Noise, &mut SmallRng),
+    extend: fn(&mut World, &mut SmallRng),
 ) -> Summary {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut settings =
@@ -138,6 +158,7 @@ fn run_schedule(
     for _ in 0..random.random_range(3..10) {
         let maximum_gap = *[0.2, 3.0, 12.0].choose(&mut random).expect("not empty");
         world.run_for(Duration::from_secs_f64(maximum_gap * random.random::<f64>()));
+        extend(&mut world, &mut random);
         let kind = *kinds.choose(&mut random).expect("not empty");
         if settings.is_new_cluster && [RESTORE_KIND, LOST_HISTORY_KIND].contains(&kind) {
             world.inject_fault(Fault::WipeStore);
@@ -160,8 +181,9 @@ fn run_schedule(
     world.run_for(Duration::from_secs(16).mul_f64(random.random()));
 
     end_faults(&mut world);
-    // A join may wait for the write limit of its disk.
-    let disk_timeout = settings.disk.map_or(Duration::ZERO, |_| DISK_HANDOVER_TIMEOUT);
+    // A join may wait for the write limit of its disk. A run with a defect need not recover, and would use all that time.
+    let disk_timeout =
+        settings.disk.filter(|_| defect.is_none()).map_or(Duration::ZERO, |_| DISK_HANDOVER_TIMEOUT);
     let has_recovered = world.run_until(RECOVERY_TIMEOUT + disk_timeout, |world| {
         world.list_node_hosts().iter().all(|host| !world.is_running(*host)) || world.has_converged()
     });
@@ -208,6 +230,32 @@ fn draw_faults(kind: u32, world: &World, random: &mut SmallRng) -> Vec<Fault> {
         _ if random.random() => vec![Fault::Freeze(node, duration)],
         _ => vec![Fault::Cut(vec![node], vec![STORE_HOST], duration)],
     }
+}
+
+/// Stops or pauses a node, and meanwhile purges, restarts another, or wipes or restores the store.
+fn run_absence(world: &mut World, random: &mut SmallRng) {
+    let nodes = world.list_node_hosts();
+    let [node, other] = [(); 2].map(|()| *nodes.choose(random).expect("the world has a node"));
+    let duration = MAX_FAULT_DURATION.mul_f64(random.random());
+    let faults =
+        [Fault::Drain(node), Fault::Leave(node), Fault::Pause(node, duration + Duration::from_secs(7))];
+    world.inject_fault(faults.choose(random).expect("not empty").clone());
+    world.run_until(Duration::from_secs(8), |world| !world.is_running(node));
+    world.inject_fault(Fault::SaveSnapshot);
+    if random.random() {
+        world.inject_fault(draw_purge(other, random));
+    }
+    world.run_for(duration);
+    match random.random_range(0..10) {
+        0 => world.inject_fault(Fault::WipeStore),
+        1 => world.inject_fault(Fault::Restart(other)),
+        2 if !world.context.settings.is_new_cluster => world.inject_fault(Fault::RestoreSnapshot(0)),
+        _ => {}
+    }
+    if !world.is_running(node) {
+        world.inject_fault(Fault::Restart(node));
+    }
+    world.run_for(Duration::from_secs(5).mul_f64(random.random()));
 }
 
 /// Starts a node with a new name, and returns its host.

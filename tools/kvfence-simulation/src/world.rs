@@ -64,6 +64,7 @@ impl World {
                 node_hosts: Vec::new(),
                 groups: Vec::new(),
                 host_caches: BTreeMap::new(),
+                saved_disks: BTreeMap::new(),
                 event_counts: BTreeMap::new(),
                 restart_count: 0,
             },
@@ -402,6 +403,7 @@ impl World {
                 node.handle_message(message, &mut self.context);
                 node.check_copies(&mut self.context);
                 if node.machine.has_left() {
+                    node.save_disk(&mut self.context);
                     self.inject_fault(Fault::Kill(host));
                 }
             }

@@ -7,6 +7,7 @@ use serde::Serialize;
 use super::peer::PeerCall;
 use super::purge_history::PurgeHistory;
 use super::records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
+use super::restart_keys::{ClaimError, Release, RestartKey};
 use super::store::Transaction;
 use super::timing::Timing;
 use crate::lease::Lease;
@@ -41,6 +42,10 @@ pub enum Output {
     CallPeer(PeerCall),
     /// Create an empty block store for the epoch, which needs none of the purges in the history.
     BeginEpoch(Epoch, Arc<PurgeHistory>),
+    /// Record the key that the new epoch deposits with its peers.
+    SetRestartKey(RestartKey),
+    /// Import or discard the disk of the epoch in `set_claimed_epoch`.
+    FinishClaim(Epoch, Result<Release, ClaimError>),
     /// Drop the epoch's block store.
     EndEpoch,
     /// Remove the matching blocks and reservations, then call `record_purge_count`.

@@ -19,6 +19,7 @@ mod purge_history;
 mod purge_log;
 mod reachability;
 pub mod records;
+mod restart_keys;
 mod ring_cache;
 mod ring_change;
 mod rollback;
@@ -35,6 +36,7 @@ pub use peer::{PeerCall, PeerReply, PeerRequest};
 pub use promise::{find_quorum_time, get_vote_quorum};
 pub use purge_history::{CompletionAges, MAX_RETAINED_PURGE_COUNT, PurgeHistory};
 pub use records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
+pub use restart_keys::{ClaimError, Deposit, Release, RestartKey};
 pub use ring_cache::read_rings;
 pub use timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, MIN_MEMBER_TIMEOUT, Timing};
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::purge_history::CompletionAges;
+use super::restart_keys::{Deposit, RestartKey};
 use crate::ring::{Epoch, Generation};
 use crate::time::Timestamp;
 
@@ -41,6 +42,13 @@ pub enum PeerRequest {
     },
     /// Asks an older member for [`PeerReply::CompletionAges`].
     GetCompletionAges,
+    /// Asks a successor for the key that an earlier epoch has deposited. It answers [`PeerReply::Released`].
+    ClaimKey {
+        /// The earlier epoch.
+        epoch: Epoch,
+        /// The sender's epoch.
+        claimant: Epoch,
+    },
 }
 
 /// The answer to a [`PeerRequest`].
@@ -48,7 +56,7 @@ pub enum PeerRequest {
 pub enum PeerReply {
     /// The remover gives the promise.
     Promised,
-    /// The remover gives no promise, or the peer has no lease. A driver also reports this when the peer refuses the handshake of an address
+    /// The remover gives no promise, or the peer has no lease or no key. A driver also reports this when the peer refuses the handshake of an address
     /// check, as it may during a rotation of credentials.
     Declined,
     /// The process at the checked address does not have the incarnation.
@@ -57,11 +65,22 @@ pub enum PeerReply {
     Reached {
         /// The number of its last acknowledged heartbeat, or 0 without an epoch. A store that has a lower one afterwards has lost a write.
         sequence: u64,
+        /// Set if the member has a lease and a disk that it may keep.
+        deposit: Option<Deposit>,
     },
     /// What a member with a lease knows. A joiner can then accept state from before its own start.
     CompletionAges(CompletionAges),
     /// The peer's store has lost writes of the checker's generation. If the checker's has not, it is another copy.
     GenerationEnded,
+    /// The peer has been in one epoch since the deposit, and has read the claimant's record.
+    Released {
+        /// The deposited key.
+        key: RestartKey,
+        /// The highest reading that the depositor's clock could have now.
+        clock: Timestamp,
+    },
+    /// The peer has the key, and has yet to read the claimant's record.
+    Postponed,
 }
 
 /// A request that the driver sends and then passes back with its reply.

@@ -198,7 +198,8 @@ impl PurgeHistory {
             .then(|| self.find_last_purge(namespace).position.sequence > position.sequence)
     }
 
-    fn contains_position(&self, position: PurgePosition) -> bool {
+    /// Whether this history has the purge at `position`, and every later one.
+    pub fn contains_position(&self, position: PurgePosition) -> bool {
         self.get_purge(position.sequence).map_or(self.last_dropped, |(times, _)| times.position) == position
     }
 

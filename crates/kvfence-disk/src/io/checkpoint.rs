@@ -16,6 +16,7 @@
 use std::io::{self, Read, Write};
 
 use kvfence_core::identity::Namespace;
+use kvfence_core::membership::RestartKey;
 use kvfence_core::message::CommitId;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -36,18 +37,6 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 /// The records that are encoded in one hold of the state's lock.
 const RECORDS_PER_FRAME: usize = 512;
 const MAX_ENCODED_RECORD_BYTES: usize = 192;
-
-/// The key of a checkpoint. It is overwritten on drop.
-pub struct RestartKey(pub Zeroizing<[u8; KEY_BYTES]>);
-
-impl RestartKey {
-    /// Returns a new random key.
-    pub fn generate() -> Self {
-        let mut key = Self(Zeroizing::default());
-        fill_random(&mut *key.0);
-        key
-    }
-}
 
 /// Why a checkpoint cannot be written or imported. The next process then starts with empty drives.
 #[derive(Debug, thiserror::Error)]
@@ -128,7 +117,12 @@ impl Drop for FrameCodec {
     }
 }
 
-pub(super) fn write_checkpoint(
+/// Stops the writes for good, and writes the index to `output`. Reads and purges continue meanwhile.
+///
+/// Ages are recorded as of `age_reference`, the origin of a block that is committed at the reference time.
+/// `context`, of at most 64 KiB, is returned by the import. It must name the last purge that was applied
+/// *before* this call, because the checkpoint may keep the blocks of any later one.
+pub fn write_checkpoint(
     shared: &SharedState,
     mut output: impl Write,
     key: &RestartKey,
@@ -138,6 +132,7 @@ pub(super) fn write_checkpoint(
     if context.len() > MAX_CONTEXT_BYTES {
         return Err(CheckpointError::ContextTooLarge(context.len()));
     }
+    shared.lock().stop_writes();
     let mut prefix = [0; PREFIX_BYTES];
     prefix[..MAGIC.len()].copy_from_slice(MAGIC);
     fill_random(&mut prefix[MAGIC.len()..]);
@@ -161,7 +156,7 @@ pub(super) fn write_checkpoint(
     }
 }
 
-/// An imported index. Nothing can be read from it until the caller has supplied the purges that it missed.
+/// An imported index, with the exporter's context.
 pub struct ImportedIndex {
     state: DiskState,
     context: Vec<u8>,
@@ -212,15 +207,8 @@ impl ImportedIndex {
         &self.context
     }
 
-    /// Applies `purges`, each a tenant and an optional model version, and returns the state. They must include every
-    /// purge after the one that the context names. Hold the store's lock until the store applies purges to the state.
-    pub fn apply_purges<'a>(
-        mut self,
-        purges: impl IntoIterator<Item = (&'a str, Option<&'a str>)>,
-    ) -> DiskState {
-        for (tenant, model_version) in purges {
-            self.state.purge(tenant, model_version);
-        }
+    /// Returns the state. It still has the blocks of every purge after the one that the context names.
+    pub fn into_state(self) -> DiskState {
         self.state
     }
 }

@@ -1,18 +1,17 @@
 //! The handle that owns the state and starts the threads.
 
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 use std::thread;
 
 use kvfence_core::time::Timestamp;
 
-use super::checkpoint::{self, CheckpointError, RestartKey};
 use super::device::Device;
 use super::host::Host;
 use super::memory::SecretMemory;
 use super::reader::Reader;
 use super::writer::Writer;
-use crate::block::{AgeOrigin, TenantLimits};
+use crate::block::TenantLimits;
 use crate::layout::{MAX_RECORD_BYTES, PAGE_BYTES, SECTOR_BYTES};
 use crate::shared_state::{SharedState, StateGuard};
 use crate::state::{Config, ConfigError, DiskState, DriveHealth, ReadFailure};
@@ -83,6 +82,11 @@ impl<H: Host> DiskTier<H> {
         self.shared.lock()
     }
 
+    /// The state with its lock.
+    pub fn shared_state(&self) -> &SharedState {
+        &self.shared
+    }
+
     /// Fails the requests that wait for an unhealthy drive, and runs one pass of [`DiskState::run_maintenance`].
     /// Call it without the store's lock. `get_limits` runs under the state's lock, so it must not take the store's.
     pub fn run_maintenance(&self, get_limits: impl Fn(&str) -> TenantLimits) {
@@ -94,20 +98,9 @@ impl<H: Host> DiskTier<H> {
         self.shared.run_maintenance(get_limits);
     }
 
-    /// Stops the writes for good, and writes a [`checkpoint`] to `output`. Reads and purges continue meanwhile.
-    ///
-    /// Ages are recorded as of `age_reference`, the origin of a block that is committed at the reference time.
-    /// `context`, of at most 64 KiB, is returned by the import. It must name the last purge that was applied
-    /// *before* this call, because the checkpoint may keep the blocks of any later one.
-    ///
-    /// This blocks on the drives, so an exit must not wait for it without a timeout.
-    pub fn write_checkpoint(
-        &self,
-        output: impl Write,
-        key: &RestartKey,
-        age_reference: AgeOrigin,
-        context: &[u8],
-    ) -> Result<(), CheckpointError> {
+    /// Stops the writes for good, and makes the finished ones survive a reboot. Call it before a
+    /// [checkpoint](super::checkpoint). It blocks on the drives, so an exit must not wait for it without a timeout.
+    pub fn flush_drives(&self) {
         self.lock().stop_writes();
         for (drive_index, device) in self.devices.iter().enumerate() {
             let is_healthy = self.lock().get_drive_health(drive_index) == DriveHealth::Healthy;
@@ -116,7 +109,6 @@ impl<H: Host> DiskTier<H> {
                 tracing::warn!(drive_index, %error, "cannot flush a disk file");
             }
         }
-        checkpoint::write_checkpoint(&self.shared, output, key, age_reference, context)
     }
 }
 

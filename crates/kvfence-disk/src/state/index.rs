@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hashbrown::HashTable;
 use kvfence_core::eviction::BlockId;
@@ -300,6 +301,17 @@ impl Index {
             by_age.remove(&(entry.info.age_origin, slot));
             by_age.insert((age_origin, slot));
             entry.info.age_origin = age_origin;
+        }
+    }
+
+    /// Makes every entry older by `added_age`.
+    pub(super) fn add_age(&mut self, added_age: Duration) {
+        let nanoseconds = i64::try_from(added_age.as_nanos()).unwrap_or(i64::MAX);
+        let shift = |origin: AgeOrigin| AgeOrigin(origin.0.saturating_sub(nanoseconds));
+        self.entries.iter_mut().for_each(|(_, entry)| entry.info.age_origin = shift(entry.info.age_origin));
+        for (_, partition) in &mut self.partitions {
+            let entries = std::mem::take(&mut partition.by_age).into_iter();
+            partition.by_age = entries.map(|(origin, slot)| (shift(origin), slot)).collect();
         }
     }
 

@@ -1,6 +1,7 @@
 //! Listing the records in bounded steps, and rebuilding an index from such a list.
 
 use std::ops::{Bound, Range};
+use std::time::Duration;
 
 use kvfence_core::eviction::BlockId;
 use kvfence_core::identity::Namespace;
@@ -67,6 +68,26 @@ impl DiskState {
     pub fn list_blocks(&self, slots: Range<usize>) -> impl Iterator<Item = ListedBlock<'_>> {
         let slots = slots.map(|slot| slot as u32).filter(|&slot| self.index.is_slot_live(slot));
         slots.map(|slot| self.describe_block(slot))
+    }
+
+    /// Purges the model version of each namespace that `is_purged` selects.
+    pub fn purge_namespaces(&mut self, is_purged: impl Fn(&Namespace) -> bool) {
+        let namespaces = self.index.partitions.iter().map(|(_, partition)| &partition.namespace);
+        for namespace in Vec::from_iter(namespaces.filter(|namespace| is_purged(namespace)).cloned()) {
+            self.purge(&namespace.tenant, Some(&namespace.model_version));
+        }
+    }
+
+    /// Records that the host has lost its memory, and makes every block older by `added_age`. It visits each entry.
+    pub fn forget_memory(&mut self, added_age: Duration) {
+        self.index.add_age(added_age);
+        for slot in 0..self.index.count_slots() as u32 {
+            match self.index.is_slot_live(slot).then(|| self.index.get(slot).stage) {
+                Some(Stage::Queued) => self.remove_entry(slot),
+                Some(_) => self.index.set_evicted(slot, true),
+                None => {}
+            }
+        }
     }
 
     fn describe_block(&self, slot: u32) -> ListedBlock<'_> {

@@ -2,10 +2,11 @@
 
 use std::io::Write;
 
+use kvfence_core::membership::RestartKey;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{AgeOrigin, BlockInfo};
-use kvfence_disk::io::checkpoint::{CheckpointError, ImportedIndex, MAX_CONTEXT_BYTES, RestartKey};
+use kvfence_disk::io::checkpoint::{CheckpointError, ImportedIndex, MAX_CONTEXT_BYTES, write_checkpoint};
 use kvfence_disk::io::create_state;
 use kvfence_disk::state::{Config, DiskState, Offer, ReadFailure};
 
@@ -18,7 +19,7 @@ const FIRST_COMMIT_ID: u64 = 1_000_000;
 
 fn export_index(fixture: &Fixture, key: &RestartKey) -> Vec<u8> {
     let mut checkpoint = Vec::new();
-    fixture.tier.write_checkpoint(&mut checkpoint, key, AgeOrigin(100), CONTEXT).unwrap();
+    write_checkpoint(fixture.tier.shared_state(), &mut checkpoint, key, AgeOrigin(100), CONTEXT).unwrap();
     checkpoint
 }
 
@@ -32,13 +33,22 @@ fn import_index(
     ImportedIndex::read(checkpoint, key, state, AgeOrigin(-900), || commit_ids.next().unwrap())
 }
 
+fn apply_purges<'a>(
+    imported: ImportedIndex,
+    purges: impl IntoIterator<Item = (&'a str, Option<&'a str>)>,
+) -> DiskState {
+    let mut state = imported.into_state();
+    purges.into_iter().for_each(|(tenant, model_version)| _ = state.purge(tenant, model_version));
+    state
+}
+
 fn restart_with_checkpoint(fixture: Fixture, purges: &[(&str, Option<&str>)]) -> Fixture {
-    let key = RestartKey::generate();
+    let key = RestartKey([1; 32].into());
     let checkpoint = export_index(&fixture, &key);
     assert!(!has_plaintext(&checkpoint));
     let imported = import_index(&checkpoint, &key, fixture.create_empty_state()).unwrap();
     assert_eq!(imported.context(), CONTEXT);
-    fixture.restart(imported.apply_purges(purges.iter().copied()))
+    fixture.restart(apply_purges(imported, purges.iter().copied()))
 }
 
 #[test]
@@ -79,14 +89,14 @@ fn t4_purged_blocks_and_lost_writes_do_not_return_after_a_restart() {
     let gate = fixture.device.hold_calls(Operation::Write, 1);
     let unfinished = create_block(4);
     fixture.commit(&unfinished);
-    let key = RestartKey::generate();
+    let key = RestartKey([1; 32].into());
     wait_until("the write is held", || gate.arrival_count.load(std::sync::atomic::Ordering::SeqCst) == 1);
     let checkpoint = export_index(&fixture, &key);
     gate.release();
     assert_eq!(fixture.commit(&create_block(5)), Offer::Unavailable);
     fixture.read_block(&blocks[2]).unwrap();
     let imported = import_index(&checkpoint, &key, fixture.create_empty_state()).unwrap();
-    let fixture = fixture.restart(imported.apply_purges([(tenants[1], None), (tenants[2], Some("v2"))]));
+    let fixture = fixture.restart(apply_purges(imported, [(tenants[1], None), (tenants[2], Some("v2"))]));
     let results =
         [&blocks[0], &blocks[1], &blocks[2], &lost, &unfinished].map(|block| fixture.read_block(block).err());
     let (not_found, damaged) = (Some(ReadFailure::NotFound), Some(ReadFailure::DriveFailed));
@@ -97,13 +107,13 @@ fn t4_purged_blocks_and_lost_writes_do_not_return_after_a_restart() {
 fn t4_a_stale_checkpoint_finds_no_later_record() {
     let fixture = Fixture::new(create_config(4, BLOCK_BYTES));
     let blocks = fixture.store_blocks(0..3);
-    let key = RestartKey::generate();
+    let key = RestartKey([1; 32].into());
     let checkpoint = export_index(&fixture, &key);
     let state = fixture.create_empty_state();
     let fixture = fixture.restart(state);
     // The same names and bytes reach the same offsets.
     fixture.store_blocks(0..3);
-    let state = import_index(&checkpoint, &key, fixture.create_empty_state()).unwrap().apply_purges([]);
+    let state = import_index(&checkpoint, &key, fixture.create_empty_state()).unwrap().into_state();
     let fixture = fixture.restart(state);
     assert!(blocks.iter().all(|block| fixture.read_block(block) == Err(ReadFailure::DriveFailed)));
 }
@@ -112,7 +122,7 @@ fn t4_a_stale_checkpoint_finds_no_later_record() {
 fn a_changed_truncated_or_foreign_checkpoint_is_rejected() {
     let fixture = Fixture::new(Config { index_bytes: 16 << 10, ..create_config(4, BLOCK_BYTES) });
     fixture.store_blocks(0..1);
-    let key = RestartKey::generate();
+    let key = RestartKey([1; 32].into());
     let checkpoint = export_index(&fixture, &key);
     assert_ne!(
         checkpoint[48..],
@@ -129,13 +139,14 @@ fn a_changed_truncated_or_foreign_checkpoint_is_rejected() {
             "{index}"
         );
     }
-    let other_key = RestartKey::generate();
+    let other_key = RestartKey([2; 32].into());
     assert!(matches!(find_error(&checkpoint, &other_key), Some(CheckpointError::NotAuthentic)));
     assert!(matches!(find_error(&[0; 100], &key), Some(CheckpointError::UnknownFormat)));
     let other_state = create_state(create_config(5, BLOCK_BYTES), Timestamp::ZERO).unwrap();
     assert!(matches!(import_index(&checkpoint, &key, other_state), Err(CheckpointError::OtherDrives)));
-    let export_context =
-        |byte_count| fixture.tier.write_checkpoint(Vec::new(), &key, AgeOrigin(0), &vec![0; byte_count]);
+    let export_context = |byte_count| {
+        write_checkpoint(fixture.tier.shared_state(), Vec::new(), &key, AgeOrigin(0), &vec![0; byte_count])
+    };
     assert!(export_context(MAX_CONTEXT_BYTES).is_ok() && export_context(MAX_CONTEXT_BYTES + 1).is_err());
 }
 
@@ -152,9 +163,9 @@ fn a_smaller_index_imports_the_newest_records() {
     let blocks: Vec<_> = (0..1500).map(create_block).collect();
     blocks.iter().for_each(|block| assert_eq!(fixture.commit(block), Offer::Queued));
     wait_until("every block has a record", || blocks.iter().all(|block| fixture.has_record(block)));
-    let key = RestartKey::generate();
+    let key = RestartKey([1; 32].into());
     let state = create_state(Config { index_bytes: 64 << 10, ..config }, Timestamp::ZERO).unwrap();
-    let state = import_index(&export_index(&fixture, &key), &key, state).unwrap().apply_purges([]);
+    let state = import_index(&export_index(&fixture, &key), &key, state).unwrap().into_state();
     let (entry_count, fixture) = (state.count_entries(), fixture.restart(state));
     assert!((250..283).contains(&entry_count), "{entry_count}");
     blocks[1500 - entry_count..].iter().for_each(|block| fixture.read_block(block).unwrap());
@@ -171,7 +182,7 @@ fn format_1_still_opens() {
     std::io::Seek::seek_relative(&mut file, 1 << 20).unwrap();
     file.write_all(&decode_hex(record)).unwrap();
     let state =
-        import_index(&decode_hex(checkpoint), &key, fixture.create_empty_state()).unwrap().apply_purges([]);
+        import_index(&decode_hex(checkpoint), &key, fixture.create_empty_state()).unwrap().into_state();
     let fixture = fixture.restart(state);
     let (info, bytes) = fixture.wait_for_answer(fixture.request_read(&block).unwrap()).unwrap();
     assert_eq!(

@@ -44,13 +44,28 @@ pub fn check_available_memory(size: ByteSize) -> Result<(), ArenaError> {
 impl Arena {
     /// Maps and prefaults `size`, rounded down to whole pages.
     pub fn new(size: ByteSize) -> Result<Arc<Self>, ArenaError> {
+        Self::map(size, false)
+    }
+
+    /// Like [`Self::new`], but leaves the page faults to the first uses and to [`Self::prefault`]. That needs Linux 5.14.
+    pub fn map_on_demand(size: ByteSize) -> Result<Arc<Self>, ArenaError> {
+        Self::map(size, true)
+    }
+
+    /// Makes the pages of [`Self::map_on_demand`] resident. The arena can be in use meanwhile.
+    pub fn prefault(&self) -> Result<(), ArenaError> {
+        self.region.populate().map_err(|error| ArenaError::Map(ByteSize(self.capacity_bytes as u64), error))
+    }
+
+    fn map(size: ByteSize, is_on_demand: bool) -> Result<Arc<Self>, ArenaError> {
         check_available_memory(size)?;
         let page_count = size.0 as usize / PAGE_BYTES;
         if page_count == 0 {
             return Err(ArenaError::TooSmall(size));
         }
         let capacity_bytes = page_count * PAGE_BYTES;
-        let mut region = Region::map(capacity_bytes).map_err(|error| ArenaError::Map(size, error))?;
+        let mut region =
+            Region::map(capacity_bytes, is_on_demand).map_err(|error| ArenaError::Map(size, error))?;
         if kvfence_disk::io::has_swap()
             && let Err(error) = region.lock_pages()
         {

@@ -1,6 +1,7 @@
 //! The flags of the disk tier.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -9,6 +10,8 @@ use kvfence_disk::layout::DriveLayout;
 use kvfence_disk::state::Config;
 
 use crate::config::policies::parse_rate;
+
+const DEFAULT_RESTART_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// A smaller file would hold no block of 2 MiB, because a record has at most 1/16 of it.
 const MIN_DISK_SIZE: ByteSize = ByteSize::mib(64);
@@ -50,9 +53,18 @@ pub struct DiskOptions {
     /// Most memory for the index of the drives, besides --memory; a block takes 240 bytes [default: 1/32 of --memory]
     #[arg(long, env = "KVFENCE_DISK_INDEX_MEMORY", value_name = "SIZE")]
     pub disk_index_memory: Option<ByteSize>,
+
+    /// Longest restart or pause after which the node keeps its blocks on disk; 0s keeps none [default: 15m]
+    #[arg(long, env = "KVFENCE_RESTART_TIMEOUT", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub restart_timeout: Option<Duration>,
 }
 
 impl DiskOptions {
+    /// Returns `--restart-timeout`, or its default.
+    pub fn get_restart_timeout(&self) -> Duration {
+        self.restart_timeout.unwrap_or(DEFAULT_RESTART_TIMEOUT)
+    }
+
     /// Returns the valid parameters of the tier beside `memory` of blocks, or `None` without `--disk`.
     pub fn create_config(&self, memory: ByteSize, seed: u64) -> anyhow::Result<Option<Config>> {
         if self.disk.is_empty() {

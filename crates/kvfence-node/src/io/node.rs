@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use kvfence_core::lease::Lease;
-use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
+use kvfence_core::membership::{ClaimError, PurgeHistory, PurgePosition, PurgeScope, Release, RestartKey};
 use kvfence_core::message::Rejection;
 use kvfence_core::ring::{Epoch, MemberState, Ring};
 use kvfence_core::time::Timestamp;
@@ -16,6 +16,7 @@ use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use crate::io::checkpoint::CheckpointFile;
 use crate::io::watchdog::Watchdog;
 use crate::state::node::NodeState;
 use crate::state::store::{MAINTENANCE_INTERVAL, Policies, StoreContext};
@@ -37,6 +38,8 @@ pub(crate) struct Node {
     filled_epoch: Mutex<Option<Epoch>>,
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
+    /// Set if the node has a disk.
+    checkpoint: OnceLock<CheckpointFile>,
 }
 
 impl Node {
@@ -57,6 +60,7 @@ impl Node {
             is_stopping: AtomicBool::new(false),
             filled_epoch: Mutex::default(),
             membership: OnceLock::new(),
+            checkpoint: OnceLock::new(),
         })
     }
 
@@ -101,6 +105,10 @@ impl Node {
         if self.state.store_context().set_policies(policies.clone()) {
             policies.log_limits();
         }
+    }
+
+    pub(crate) fn attach_checkpoint(&self, checkpoint: CheckpointFile) {
+        self.checkpoint.get_or_init(|| checkpoint);
     }
 
     pub(crate) fn attach_membership(&self, membership: &Arc<Membership>) {
@@ -164,7 +172,7 @@ impl NodeHooks for Node {
     }
 
     fn end_epoch(&self) {
-        let Some(store) = self.state.end_epoch() else { return };
+        let Some(store) = self.state.end_epoch(read_clock()) else { return };
         let block_count = store.get_usage().block_count;
         tracing::debug!(epoch = %store.epoch(), block_count, "ended the epoch; dropping its blocks");
         // No request can reach the store any more, and releasing its blocks must not delay heartbeats.
@@ -213,6 +221,27 @@ impl NodeHooks for Node {
         self.state.get_handed_over_revision()
     }
 
+    fn get_restart_timeout(&self) -> Duration {
+        self.state.get_restart_timeout()
+    }
+
+    fn set_restart_key(&self, key: RestartKey) {
+        self.state.set_restart_key(key);
+    }
+
+    fn get_claimed_epoch(&self) -> Option<Epoch> {
+        self.state.get_claimed_epoch()
+    }
+
+    fn finish_claim(&self, epoch: Epoch, result: Result<Release, ClaimError>) {
+        let import = self.state.finish_claim(epoch, result, read_clock());
+        let (state, Some(checkpoint)) = (self.state.clone(), self.checkpoint.get().cloned()) else { return };
+        let thread = std::thread::Builder::new().name("kvfence-import".into());
+        if let Err(error) = thread.spawn(move || checkpoint.finish_claim(&state, import)) {
+            tracing::warn!(%error, "cannot start the import of the disk");
+        }
+    }
+
     fn is_making_progress(&self) -> bool {
         let now = read_clock();
         !self.watchdogs.iter().any(|watchdog| watchdog.is_stuck(now))
@@ -226,8 +255,6 @@ impl NodeHooks for Node {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::test_support::{EPOCH, MIB, create_context};
 

@@ -10,6 +10,7 @@ use kvfence_disk::state::{DiskState, DriveHealth};
 use kvfence_net::clock::read_clock;
 
 use crate::io::node::Node;
+use crate::state::retention::ImportHistory;
 use crate::state::schedule::Load;
 use crate::status::{
     Counters, DiskStatus, DriveStatus, LinkStatus, MAX_LISTED_TENANTS, MembershipStatus, MemoryStatus,
@@ -54,7 +55,11 @@ impl NodeStatus {
                 resident_bytes: kvfence_net::machine_memory::read_resident_bytes().unwrap_or(0),
                 block_count: usage.block_count as u64,
             },
-            disk: node.state().store_context().disk().map(|disk| collect_disk(&disk.lock())),
+            disk: node
+                .state()
+                .store_context()
+                .disk()
+                .map(|disk| collect_disk(node.state().get_import_history(), &disk.lock())),
             link: LinkStatus {
                 bytes_per_second: load.link_bytes_per_second.unwrap_or(0.0),
                 backlog_seconds: load.backlog.as_secs_f64(),
@@ -78,7 +83,7 @@ fn has_huge_pages() -> bool {
         && !read("/proc/self/status").contains("THP_enabled:\t0")
 }
 
-fn collect_disk(disk: &DiskState) -> DiskStatus {
+fn collect_disk(imports: ImportHistory, disk: &DiskState) -> DiskStatus {
     let (config, counters, tenants) = (disk.get_config(), disk.get_counters(), disk.list_tenants());
     let describe_drive = |health| DriveStatus {
         health: format!("{health:?}").to_lowercase(),
@@ -102,6 +107,10 @@ fn collect_disk(disk: &DiskState) -> DiskStatus {
         expired_blocks: counters.expired_blocks,
         read_error_count: counters.read_errors,
         write_error_count: counters.write_errors,
+        last_import: imports.last_outcome.into(),
+        import_count: imports.import_count,
+        imported_blocks: imports.block_count,
+        empty_starts: imports.loss_counts,
         drives: (0..config.drives.len()).map(|index| describe_drive(disk.get_drive_health(index))).collect(),
     }
 }

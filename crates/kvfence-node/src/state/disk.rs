@@ -36,11 +36,12 @@ impl NodeState {
         }
     }
 
-    /// Ends the reads that wait for a drive that is not healthy, overwrites the keys of purged and expired records, and
+    /// Ends the reads that wait for a drive that is not healthy, overwrites the keys of purged, expired and unclaimed records, and
     /// applies lowered quotas. It does no I/O.
     pub fn run_disk_maintenance(&self, now: Timestamp) {
         let context = self.store_context();
         let Some(disk) = context.disk() else { return };
+        self.erase_old_records(now);
         let waiters = disk.lock().check_health(now);
         self.report_disk_reads(waiters, Err(ReadFailure::DriveFailed));
         disk.run_maintenance(|tenant| context.get_disk_limits(tenant, now));

@@ -11,12 +11,13 @@ use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
 use kvfence_core::message::{Rejection, Reply, Response};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::metrics::Metrics;
 use crate::state::disk_waiters::WaiterTable;
 use crate::state::handover::{Drain, DrainEnd, Handover, MoveCounters, Progress};
 use crate::state::load_shedder::LoadShedder;
+use crate::state::retention::Retention;
 use crate::state::shared_scheduler::SharedScheduler;
 use crate::state::store::{BlockStore, StoreContext};
 
@@ -53,6 +54,8 @@ pub struct NodeState {
     /// Woken when [`Handover::poll`] has work before its interval has passed.
     handover_waker: OnceLock<Waker>,
     load_shedders: Vec<LoadShedder>,
+    /// Locked before `registration`, and held while the store is replaced.
+    retention: Mutex<Retention>,
     registration: RwLock<Registration>,
     ring_change_count: AtomicU64,
     /// The bytes that the link can carry in time for each block that a drain has yet to move; `u64::MAX` without one.
@@ -75,6 +78,7 @@ impl NodeState {
             disk_waiters: WaiterTable::default(),
             handover_waker: OnceLock::new(),
             load_shedders: (0..thread_count).map(|_| LoadShedder::default()).collect(),
+            retention: Mutex::default(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),
             drain_bytes_per_block: AtomicU64::new(u64::MAX),
@@ -101,6 +105,10 @@ impl NodeState {
 
     pub(crate) fn disk_waiters(&self) -> &WaiterTable {
         &self.disk_waiters
+    }
+
+    pub(super) fn retention(&self) -> &Mutex<Retention> {
+        &self.retention
     }
 
     /// One for each I/O thread.
@@ -221,23 +229,28 @@ impl NodeState {
     pub fn begin_epoch(&self, epoch: Epoch, history: Arc<PurgeHistory>) {
         let store = BlockStore::new(epoch, self.store_context.clone(), history);
         store.set_ring(self.get_ring());
+        let retention = self.retention.lock();
+        if retention.has_pending_records() {
+            store.detach_disk();
+        }
         let handover = Handover::new(store.clone(), self.move_counters.clone());
         let mut registration = self.registration.write();
         (registration.store, registration.handover) = (Some(store), Some(handover));
-        drop(registration);
+        drop((registration, retention));
         self.metrics.counters.epochs.inc();
         self.request_handover_poll();
     }
 
     /// Ends the lease, and returns the store, which no request can reach any more. The caller closes it. Its blocks on
-    /// the drives are dropped at once, because the next store uses the same tier.
+    /// the drives stay unreadable until the next epoch [imports](crate::retention) or discards them.
     #[must_use]
-    pub fn end_epoch(&self) -> Option<Arc<BlockStore>> {
+    pub fn end_epoch(&self, now: Timestamp) -> Option<Arc<BlockStore>> {
+        let mut retention = self.retention.lock();
         let mut registration = self.registration.write();
         (registration.lease, registration.handover) = (None, None);
         let store = registration.store.take();
         drop(registration);
-        store.inspect(|store| store.drop_disk_blocks())
+        store.inspect(|store| self.retain_records(&mut retention, store, now))
     }
 
     /// Applies the purge that has `position` in the history, and returns the number of its copies.

@@ -163,6 +163,110 @@ fn drain_moves_the_blocks_on_disk() {
     assert_eq!([fixture.count_hits("acme"), fixture.count_hits("other")], [BLOCK_COUNT; 2]);
 }
 
+impl Fixture {
+    /// Returns two nodes with blocks that no drain moves.
+    fn start_filled(flags: &str) -> Self {
+        let fixture = Self::start(2, &format!("--drain-timeout=0s {flags}"));
+        fixture.store_chains("acme", 0..CHAIN_COUNT);
+        fixture.store_chains("other", 0..CHAIN_COUNT);
+        fixture
+    }
+
+    fn get_checkpoint_path(&self) -> PathBuf {
+        self.get_disk_path().with_extension("disk.checkpoint")
+    }
+
+    fn stop_node(&mut self) {
+        assert!(self.cluster.terminate_node(0).unwrap().success());
+    }
+
+    /// Returns the outcome of the first node's import, once the client uses that node.
+    fn wait_for_import(&self) -> String {
+        self.cluster.wait_until_ready(0).unwrap();
+        self.cluster.wait_for_complete_rings().unwrap();
+        self.list_statuses()[0]["disk"]["last_import"].as_str().unwrap().into()
+    }
+
+    fn start_node(&mut self) -> String {
+        self.cluster.respawn_node(0).unwrap();
+        self.wait_for_import()
+    }
+
+    fn purge_tenant(&self, tenant: &str) {
+        expect_success(&mut create_command(&format!(
+            "purge --tenant {tenant} --seeds {}",
+            self.cluster.get_seeds()[1]
+        )));
+    }
+
+    fn expect_purged_and_kept_tenants(&self) {
+        wait_until("the client finds all blocks", || self.count_hits("other") == BLOCK_COUNT);
+        assert_eq!(self.count_hits("acme"), 0);
+    }
+}
+
+#[test]
+fn t4_t10_restart_keeps_the_disk_without_the_blocks_of_a_purge() {
+    let mut fixture = Fixture::start_filled("");
+    fixture.stop_node();
+    let checkpoint = std::fs::read(fixture.get_checkpoint_path()).unwrap();
+    assert!(!checkpoint.windows(5).any(|bytes| bytes == b"other"));
+    fixture.purge_tenant("acme");
+    assert_eq!(fixture.start_node(), "kept");
+    fixture.expect_purged_and_kept_tenants();
+    wait_until("the checkpoint is deleted", || !fixture.get_checkpoint_path().exists());
+    let metrics = fetch_page(&fixture.cluster.nodes[0].admin_address, "/metrics").unwrap();
+    assert!(metrics.contains("kvfence_disk_imports_total 1"), "{metrics}");
+
+    fixture.cluster.kill_node(0).unwrap();
+    assert_eq!(fixture.start_node(), "no_checkpoint");
+}
+
+#[test]
+fn t4_pause_keeps_the_disk_without_the_blocks_of_a_purge() {
+    let mut fixture = Fixture::start_filled("");
+    // The peer has the key once it has checked the node's address.
+    fixture.purge_tenant("unused");
+    fixture.cluster.pause_node(0).unwrap();
+    fixture.purge_tenant("acme");
+    fixture.cluster.resume_node(0).unwrap();
+    wait_until("the node has imported its disk", || fixture.sum_field("/disk/import_count") == 1);
+    fixture.expect_purged_and_kept_tenants();
+}
+
+#[test]
+fn damaged_or_unwritable_checkpoint_leaves_an_empty_node_that_works() {
+    let mut fixture = Fixture::start_filled("");
+    fixture.stop_node();
+    let file = OpenOptions::new().write(true).open(fixture.get_checkpoint_path()).unwrap();
+    file.write_all_at(&[0; 16], file.metadata().unwrap().len() / 2).unwrap();
+    assert_eq!(fixture.start_node(), "bad_checkpoint");
+    fixture.store_chains("third", 0..CHAIN_COUNT);
+
+    std::fs::create_dir(fixture.get_checkpoint_path()).unwrap();
+    fixture.stop_node();
+    assert_eq!(fixture.start_node(), "bad_checkpoint");
+}
+
+#[test]
+fn no_key_outlasts_the_restart_timeout() {
+    for (timeout, expected) in [("0s", "disabled"), ("4s", "no_key")] {
+        let mut fixture = Fixture::start_filled(&format!("--restart-timeout={timeout}"));
+        fixture.stop_node();
+        assert_eq!(fixture.get_checkpoint_path().exists(), expected == "no_key");
+        std::thread::sleep(kvfence_node::parse_duration(timeout).unwrap_or_default());
+        assert_eq!(fixture.start_node(), expected);
+    }
+}
+
+#[test]
+fn node_that_cannot_reach_the_store_still_writes_its_checkpoint() {
+    let mut fixture = Fixture::start_filled("");
+    fixture.cluster.get_coordinator_process().unwrap().pause().unwrap();
+    fixture.stop_node();
+    assert!(fixture.get_checkpoint_path().is_file());
+}
+
 #[test]
 fn joiners_are_ready_while_their_write_limit_holds_up_the_blocks_on_disk() {
     let mut fixture = Fixture::start(1, "");

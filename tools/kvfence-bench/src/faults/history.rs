@@ -176,6 +176,11 @@ pub struct Move {
     pub time: Micros,
 }
 
+impl Move {
+    /// The `lease_end` of a block that a node has imported from the disk of an ended epoch.
+    pub const IMPORT_LEASE_END: Micros = Micros::MAX;
+}
+
 /// A ring that a node reported under a valid lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RingObservation {

@@ -118,7 +118,10 @@ fn run_scenario(scenario: &Scenario, options: &FaultsOptions) -> Result<bool> {
     let started_at = Instant::now();
     // The history of a scenario that could not finish often shows why, so it is checked too.
     let error = inject_faults(scenario, options, directory.path()).err().map(|error| format!("{error:#}"));
-    let report = check_history(&[directory.path().to_owned()], &[], LOCAL_CLOCK_SKEW)?;
+    // Only the logs show a node's import of its disk.
+    let mut logs: Vec<_> = fs::read_dir(&directory)?.map(|entry| Ok(entry?.path())).collect::<Result<_>>()?;
+    logs.retain(|path| path.extension().is_some_and(|extension| extension == "log"));
+    let report = check_history(&[directory.path().to_owned()], &logs, LOCAL_CLOCK_SKEW)?;
     let title = format!("{} ({:.0} s)", scenario.name, started_at.elapsed().as_secs_f64());
     let is_success = print_report(if options.json { scenario.name } else { &title }, &report, error, options);
     if !is_success || options.output_directory.is_some() {

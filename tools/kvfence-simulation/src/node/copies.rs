@@ -62,7 +62,7 @@ impl Node {
         let find_on_drive = || {
             self.drive
                 .as_ref()?
-                .find_payload(store.probe(&namespace, &miss.key, Purpose::Recheck, clock)?.id)
+                .find_payload(store.probe(&namespace, &miss.key, Purpose::Recheck, clock)?.checksum)
                 .copied()
         };
         // A clock that stops later revives expired blocks when it is read during the freeze.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
-use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::BlockName;
 use kvfence_disk::io::{READER_THREAD_COUNT, WRITER_THREAD_COUNT};
@@ -36,15 +35,21 @@ enum Job {
     Write(WriteJob, Vec<Option<Payload>>),
 }
 
+/// What outlives a process.
+#[derive(Clone, Default)]
+pub struct DriveContent {
+    /// By offset.
+    records: BTreeMap<u64, Payload>,
+    /// Each payload whose write has begun, by its checksum.
+    payloads: BTreeMap<u64, Payload>,
+}
+
 pub(super) struct Drive {
     host: HostId,
     process_id: u64,
     settings: DiskSettings,
     pub(super) tier: Arc<SharedState>,
-    /// The content, by offset.
-    records: BTreeMap<u64, Payload>,
-    /// The payload of each commit that has been written.
-    payloads: BTreeMap<u64, Payload>,
+    pub(super) content: DriveContent,
     jobs: BTreeMap<u64, Job>,
     /// The true time at which the transfers of all `jobs` end.
     busy_until: Duration,
@@ -75,23 +80,31 @@ impl Drive {
         );
         let key_memory = Box::new(vec![0; config.count_key_bytes()]);
         let tier = DiskState::new(config, key_memory, now).expect("the settings are valid").into();
-        let (records, payloads, jobs) = Default::default();
+        let (content, jobs) = Default::default();
         Self {
             host,
             process_id,
             settings,
             tier,
-            records,
-            payloads,
+            content,
             jobs,
             busy_until: Duration::ZERO,
             lost_block_count: 0,
         }
     }
 
-    /// Returns the bytes of the last record that was written for `commit_id`.
-    pub(super) fn find_payload(&self, commit_id: CommitId) -> Option<&Payload> {
-        self.payloads.get(&commit_id.0)
+    /// Returns the bytes of the last record that was written with `checksum`.
+    pub(super) fn find_payload(&self, checksum: Checksum) -> Option<&Payload> {
+        self.content.payloads.get(&checksum.0)
+    }
+
+    /// Returns the bytes of the tier's entries.
+    pub(super) fn list_payloads(&self) -> Vec<Payload> {
+        let tier = self.tier.lock();
+        tier.list_blocks(0..tier.count_slots())
+            .filter_map(|block| self.find_payload(block.info.checksum))
+            .copied()
+            .collect()
     }
 
     /// Starts the jobs for which the tier would have threads.
@@ -125,13 +138,20 @@ impl Drive {
         self.record_losses(context);
     }
 
-    fn stage_records(&self, job: &mut WriteJob, node: &NodeState, now: Timestamp) -> Vec<Option<Payload>> {
+    fn stage_records(
+        &mut self,
+        job: &mut WriteJob,
+        node: &NodeState,
+        now: Timestamp,
+    ) -> Vec<Option<Payload>> {
         let records = job.records_mut().iter();
         records
             .map(|record| {
                 let RecordSource::Memory { namespace, key, commit_id } = &record.source else { return None };
                 let block = node.get_store()?.pin_block(BlockName { namespace, key }, *commit_id, now)?;
-                self.tier.lock().store_secret(record, RecordSecret::default()).then(|| read_payload(&block))
+                let payload = read_payload(&block);
+                self.content.payloads.insert(Checksum::compute(key, &payload).0, payload);
+                self.tier.lock().store_secret(record, RecordSecret::default()).then_some(payload)
             })
             .collect()
     }
@@ -175,7 +195,7 @@ impl Drive {
         context: &mut Context,
     ) {
         let (namespace, key, payload) =
-            (job.name().namespace.clone(), *job.name().key, self.records[&job.offset()]);
+            (job.name().namespace.clone(), *job.name().key, self.content.records[&job.offset()]);
         assert_eq!(Checksum::compute(&key, &payload), job.checksum(), "the record was overwritten");
         let outcome = match &mut buffer {
             None => Err(ReadFailure::Overloaded),
@@ -207,17 +227,17 @@ impl Drive {
         let now = context.network.read_clock(self.host);
         for (record, payload) in job.records_mut().iter_mut().zip(payloads) {
             let payload = match &record.source {
-                RecordSource::Drive { offset } => Some(self.records[offset]),
-                RecordSource::Memory { namespace, key, commit_id } => {
+                RecordSource::Drive { offset } => Some(self.content.records[offset]),
+                RecordSource::Memory { namespace, key, .. } => {
                     // A block that leaves memory before its write has ended is absent until then.
                     if node.get_store().and_then(|store| store.get(namespace, key, now)).is_none() {
                         context.checker.blocks_lost_at = context.network.now;
                     }
-                    payload.inspect(|&payload| _ = self.payloads.insert(commit_id.0, payload))
+                    payload
                 }
             };
             if let Some(payload) = payload {
-                self.records.insert(record.offset(), payload);
+                self.content.records.insert(record.offset(), payload);
                 record.outcome = if has_failed { WriteOutcome::Failed } else { WriteOutcome::Written };
             }
         }

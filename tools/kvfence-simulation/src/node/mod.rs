@@ -5,6 +5,7 @@ mod copies;
 mod cpu;
 mod drive;
 mod moves;
+mod restarts;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use connections::{Connection, WakeQueue};
 use copies::CopyCheck;
 use cpu::FrameQueue;
 use drive::Drive;
-pub use drive::draw_disk_settings;
+pub use drive::{DriveContent, draw_disk_settings};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::{Lease, subtract_drift_margin};
@@ -29,6 +30,7 @@ use kvfence_core::time::Timestamp;
 use kvfence_node::NodeState;
 use kvfence_node::arena::GRANULE_BYTES;
 use kvfence_node::handover::Drain;
+use kvfence_node::retention::Import;
 use kvfence_node::store::{BlockStore, Policies, StoreContext};
 use moves::RunningExchange;
 use rand::Rng;
@@ -57,6 +59,8 @@ pub struct Node {
     exchanges: BTreeMap<SocketId, RunningExchange>,
     drain: Option<Drain>,
     drive: Option<Drive>,
+    /// The import that is running.
+    import: Option<Import>,
     last_purge: PurgePosition,
     /// The blocks of the previous epoch, with [`Defect::KeepBlocksAcrossEpochs`].
     previous_store: Option<Arc<BlockStore>>,
@@ -101,7 +105,7 @@ impl Node {
         if !context.settings.is_new_cluster {
             machine.set_fingerprints(vec![[1; 16]]);
         }
-        Self {
+        let mut node = Self {
             host,
             process_id,
             timing,
@@ -113,6 +117,7 @@ impl Node {
             exchanges: BTreeMap::new(),
             drain: None,
             drive,
+            import: None,
             last_purge: PurgePosition::default(),
             previous_store: None,
             transaction: None,
@@ -122,7 +127,9 @@ impl Node {
             transaction_sent_at: Timestamp::ZERO,
             heartbeat_sent_at: Timestamp::ZERO,
             purges: BTreeMap::new(),
-        }
+        };
+        node.start_retention(context);
+        node
     }
 
     pub fn handle_message(&mut self, message: NodeMessage, context: &mut Context) {
@@ -135,6 +142,7 @@ impl Node {
         }
         self.feed_machine(message, context);
         self.machine.set_handed_over_revision(self.state.get_handed_over_revision());
+        self.machine.set_claimed_epoch(self.state.get_claimed_epoch());
         self.machine.poll(context.network.read_clock(self.host));
         let is_drained = self.apply_outputs(context);
         self.schedule_wake(is_drained, context);
@@ -352,7 +360,7 @@ impl Node {
     }
 
     fn apply_output(&mut self, output: Output, context: &mut Context) {
-        let now = context.network.now;
+        let (now, clock) = (context.network.now, context.network.read_clock(self.host));
         match output {
             Output::Transact(transaction) => {
                 let transaction_id = context.network.allocate_id();
@@ -367,14 +375,16 @@ impl Node {
             Output::BeginEpoch(epoch, history) => {
                 context.checker.record_epoch_begin(self.host, epoch);
                 // Only a defect leaves a store here.
-                self.previous_store =
-                    self.state.end_epoch().filter(|_| context.has_defect(Defect::KeepBlocksAcrossEpochs));
+                self.previous_store = self
+                    .state
+                    .end_epoch(clock)
+                    .filter(|_| context.has_defect(Defect::KeepBlocksAcrossEpochs));
                 self.last_purge = history.get_last_position();
                 self.state.begin_epoch(epoch, history);
             }
             Output::EndEpoch if context.has_defect(Defect::KeepBlocksAcrossEpochs) => {}
             Output::EndEpoch | Output::SetLease(None) if context.has_defect(Defect::SkipLeaseCheck) => {}
-            Output::EndEpoch => self.state.end_epoch().expect("an epoch has begun").close(),
+            Output::EndEpoch => self.state.end_epoch(clock).expect("an epoch has begun").close(),
             Output::ApplyPurge(..) if context.has_defect(Defect::SkipPurge) => {}
             Output::ApplyPurge(position, scope) => {
                 let block_count = self.state.apply_purge(position, &scope);
@@ -386,6 +396,8 @@ impl Node {
                 self.state.set_lease(lease);
                 lease.into_iter().for_each(|lease| self.record_lease(lease, context));
             }
+            Output::SetRestartKey(key) => self.state.set_restart_key(key),
+            Output::FinishClaim(epoch, result) => self.finish_claim(epoch, result, context),
             Output::SetPurgeHistory(history) => self.state.set_purge_history(history),
             Output::ReportUnreachable(_) | Output::SetLinkedFingerprints(_) => {}
             Output::SetRing(ring) => {

@@ -29,6 +29,7 @@ impl Node {
             context.network.close_socket(socket);
             running.exchange.finish(now);
         }
+        self.poll_import(context);
         self.poll_moves(context);
         self.state.run_disk_maintenance(now);
         if self.drain.take_if(|drain| self.state.poll_drain_end(drain, now).is_some()).is_some() {

@@ -10,6 +10,7 @@ mod process;
 mod view;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use self::joiner::{JoinAttempt, Joiner};
 use self::member::{HeartbeatReads, Member};
@@ -22,6 +23,7 @@ use super::ring_change::attach_changes;
 use super::snapshot::Snapshot;
 use super::store::{Transaction, TransactionResult};
 use crate::purge::PurgeRequest;
+use crate::ring::Epoch;
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug)]
@@ -274,6 +276,17 @@ impl Machine {
         if !is_epoch_pending && let Role::Member(member) = &mut self.role {
             member.set_handed_over_revision(revision);
         }
+    }
+
+    /// Makes each later epoch deposit a key, which peers keep for at most `timeout`. Zero, the default, deposits none.
+    pub fn set_restart_timeout(&mut self, timeout: Duration) {
+        self.process.restart_timeout = timeout;
+    }
+
+    /// Sets the earlier epoch whose disk the node has. While there is one, a member stays `Standby`, and asks for its key
+    /// until an [`Output::FinishClaim`].
+    pub fn set_claimed_epoch(&mut self, epoch: Option<Epoch>) {
+        self.process.claimed_epoch = epoch;
     }
 
     /// Records that the node is too busy to answer in time, so that missing checks say nothing about its address.

@@ -29,23 +29,27 @@ impl Machine {
                 PeerReply::GenerationEnded
             }
             PeerRequest::CheckAddress { incarnation, checker, .. } => {
-                let mut sequence = 0;
+                let (mut sequence, mut deposit) = (0, None);
                 if let Role::Member(member) = &mut self.role {
                     member.record_contact(now);
-                    sequence = member.get_stored_sequence();
+                    (sequence, deposit) = (member.get_stored_sequence(), member.create_deposit(process, now));
                 }
                 if incarnation != process.incarnations.get_last() {
                     return PeerReply::Absent;
                 }
                 process.own_address.record_check(checker, now);
                 process.own_address.end_exclusion();
-                PeerReply::Reached { sequence }
+                PeerReply::Reached { sequence, deposit }
             }
             PeerRequest::GetCompletionAges => match &self.role {
                 Role::Member(member) if now < member.get_end_time() => {
                     PeerReply::CompletionAges(member.describe_completions(now))
                 }
                 _ => PeerReply::Declined,
+            },
+            PeerRequest::ClaimKey { epoch, claimant } => match &self.role {
+                Role::Member(member) => member.release_key(epoch, claimant, now),
+                Role::Joiner(_) => PeerReply::Declined,
             },
             PeerRequest::RequestCheck { ref address, incarnation } => {
                 let request = PeerRequest::CheckAddress {

@@ -10,6 +10,7 @@ use crate::membership::reachability::OwnAddress;
 use crate::membership::records::{Fingerprint, NO_SECRET};
 use crate::membership::rollback::RollbackDetector;
 use crate::membership::timing::MAX_MEMBER_TIMEOUT;
+use crate::ring::Epoch;
 use crate::time::Timestamp;
 
 /// What the driver has asked for. It only advances.
@@ -73,6 +74,10 @@ pub(super) struct Process {
     pub heartbeat_at: Timestamp,
     /// The longest outage limit in any ring that the process has read since it last was a witness.
     pub longest_outage_limit: Duration,
+    /// The longest time for which peers keep an epoch's key. With zero, an epoch has none.
+    pub restart_timeout: Duration,
+    /// The earlier epoch whose disk the node has yet to import or discard.
+    pub claimed_epoch: Option<Epoch>,
     pub directory: Directory,
     pub rollbacks: RollbackDetector,
     pub ledger: PromiseLedger,
@@ -95,6 +100,8 @@ impl Process {
             grants_end_at: Timestamp::ZERO,
             heartbeat_at: Timestamp::ZERO,
             longest_outage_limit: Duration::ZERO,
+            restart_timeout: Duration::ZERO,
+            claimed_epoch: None,
             directory: Directory::default(),
             rollbacks: RollbackDetector::default(),
             ledger: PromiseLedger::default(),

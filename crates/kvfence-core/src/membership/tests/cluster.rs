@@ -194,7 +194,10 @@ impl Cluster {
                 Output::SetRing(ring) => node.ring = ring,
                 Output::SetLinkedFingerprints(fingerprints) => node.linked_fingerprints = fingerprints,
                 Output::FinishPurge(_, answer) => node.answers.push_back(answer),
-                Output::EndEpoch | Output::ReportUnreachable(_) => {}
+                Output::EndEpoch
+                | Output::ReportUnreachable(_)
+                | Output::SetRestartKey(_)
+                | Output::FinishClaim(..) => {}
             }
         }
     }

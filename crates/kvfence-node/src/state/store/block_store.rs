@@ -39,7 +39,7 @@ pub(super) struct State {
     pub(super) has_purged_claims: bool,
     pub(super) is_closed: bool,
     /// The last purge that has removed its blocks.
-    applied_purge: PurgePosition,
+    pub(super) applied_purge: PurgePosition,
     /// It is under this lock, so that a scan under a ring sees all that was accepted under earlier ones.
     pub(super) ring_view: Arc<RingView>,
     /// See [`BlockStore::take_unscanned`]. Each copy has the `targets_version` under which it was accepted.
@@ -98,7 +98,7 @@ pub struct BlockStore {
     /// Allocations share it, except one that must keep others from the memory it releases. It is
     /// acquired before `state`.
     pub(super) allocation_lock: RwLock<()>,
-    purge_history: RwLock<Arc<PurgeHistory>>,
+    pub(super) purge_history: RwLock<Arc<PurgeHistory>>,
 }
 
 impl BlockStore {

@@ -135,9 +135,9 @@ impl BlockStore {
         victims
     }
 
-    /// Ends this store's use of the disk tier, and overwrites the key of every record. The next store can then begin.
-    pub(crate) fn drop_disk_blocks(&self) {
-        if let Some(disk) = self.state.lock().index.take_disk() {
+    /// Ends this store's use of the disk tier, if it still has it, and overwrites the key of every record.
+    pub(super) fn drop_disk_blocks(&self) {
+        if let Some(disk) = self.state.lock().index.replace_disk(None) {
             disk.lock().clear();
         }
     }

@@ -107,8 +107,14 @@ impl Index {
         self.disk.as_ref()
     }
 
-    pub(super) fn take_disk(&mut self) -> Option<DiskLink> {
-        self.disk.take()
+    pub(super) fn replace_disk(&mut self, disk: Option<DiskLink>) -> Option<DiskLink> {
+        std::mem::replace(&mut self.disk, disk)
+    }
+
+    /// Adds the copies on `disk`, whose commit ids are at most `last_serial`.
+    pub(super) fn import_disk(&mut self, disk: DiskLink, last_serial: u64) {
+        (self.disk, self.last_serial) = (Some(disk), self.last_serial.max(last_serial));
+        self.copy_serial += 1;
     }
 
     /// Returns the placement of the copy with `id`, in memory or on a drive.

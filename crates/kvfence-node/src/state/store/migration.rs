@@ -57,8 +57,15 @@ impl State {
 impl BlockStore {
     /// Replaces the ring against which reservations are checked. Call it from one thread.
     pub fn set_ring(&self, ring: Arc<Ring>) {
-        let view = Arc::new(self.get_ring_view().create_successor(ring, self.epoch()));
-        let _previous = std::mem::replace(&mut self.state.lock().ring_view, view);
+        loop {
+            let previous = self.get_ring_view();
+            let view = Arc::new(previous.create_successor(ring.clone(), self.epoch()));
+            // An import of the disk replaces the view too, once.
+            let mut state = self.state.lock();
+            if Arc::ptr_eq(&state.ring_view, &previous) {
+                return state.ring_view = view;
+            }
+        }
     }
 
     pub(crate) fn get_ring_view(&self) -> Arc<RingView> {

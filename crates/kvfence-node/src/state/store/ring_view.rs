@@ -63,6 +63,14 @@ impl RingView {
         }
     }
 
+    /// Returns this view with a higher [`Self::targets_version`], so that no earlier scan counts for it.
+    pub(super) fn require_scan(&self, own_epoch: Epoch) -> Self {
+        Self {
+            targets_version: self.targets_version + 1,
+            ..self.create_successor(self.ring.clone(), own_epoch)
+        }
+    }
+
     pub(crate) fn members(&self) -> &[Member] {
         &self.ring.members
     }

@@ -19,6 +19,11 @@ impl Moves {
     fn list_live_moves(&self, position: usize, facts: &Facts) -> impl Iterator<Item = (&Move, Micros)> {
         self.0.iter().filter(move |read| usize::from(read.position) == position).filter_map(|read| {
             let target = facts.nodes.get(&read.target_epoch).copied();
+            if read.lease_end == Move::IMPORT_LEASE_END {
+                // The checks of purges and ages decide whether the node was allowed to keep the block.
+                let nodes = facts.nodes.get(&read.source_epoch).copied().zip(target);
+                return nodes.is_none_or(|(source, target)| source == target).then_some((read, read.time));
+            }
             let pauses =
                 facts.pauses.iter().filter(|(node, span)| Some(*node) == target && span.start < read.time);
             let check_time = pauses.map(|(_, span)| span.end).fold(read.time, Micros::max);

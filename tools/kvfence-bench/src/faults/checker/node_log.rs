@@ -23,6 +23,9 @@ struct MoveEvent {
     elapsed_us: Micros,
     /// The source's lease, counted from that get.
     lease_us: Micros,
+    /// Whether the block was on the target's own disk, after a restart or a pause.
+    #[serde(default)]
+    is_import: bool,
 }
 
 /// A [`Move`] whose block is known only by its checksum.
@@ -50,7 +53,10 @@ impl LoggedMoves {
                 moves.0.entry(event.checksum).or_default().push(LoggedMove {
                     source_epoch: texts.intern(&event.source_epoch),
                     target_epoch: texts.intern(&event.target_epoch),
-                    lease_end: time.saturating_sub(event.elapsed_us).saturating_add(event.lease_us),
+                    lease_end: match event.is_import {
+                        true => Move::IMPORT_LEASE_END,
+                        false => time.saturating_sub(event.elapsed_us).saturating_add(event.lease_us),
+                    },
                     time,
                 });
             }

@@ -27,11 +27,19 @@ pub fn add_disks(config: &mut TestbedConfig) {
     ]);
 }
 
+pub fn add_traced_disks(config: &mut TestbedConfig) {
+    add_disks(config);
+    config
+        .node_arguments
+        .extend(["--log=info,moves=trace", "--log-format=json", "--drain-timeout=0s"].map(String::from));
+}
+
 fn fetch_disk_status(harness: &Harness, index: usize) -> Result<DiskStatus> {
     harness.testbed.connect_directly(index)?.fetch_status()?.disk.context("the node has no disk")
 }
 
-pub fn damage_disks(harness: &mut Harness) -> Result<()> {
+/// Also starts a load of `PURGED_TENANT` and `EXPIRING_TENANT`.
+fn start_loads(harness: &mut Harness) -> Result<()> {
     harness.history.append(&Record::MaxAge { tenant: EXPIRING_TENANT.into(), max_age: to_micros(MAX_AGE) });
     harness.start_default_loads()?;
     let mut spec = harness.create_load_spec();
@@ -40,7 +48,11 @@ pub fn damage_disks(harness: &mut Harness) -> Result<()> {
         .map(|tenant| model.derive_variant(|model| model.fields.tenant = tenant.into()))
         .into();
     (spec.workload.prompt_count, spec.workload.prompts_per_second) = (60, 1);
-    harness.start_load("reader", &spec)?;
+    harness.start_load("reader", &spec).map(drop)
+}
+
+pub fn damage_disks(harness: &mut Harness) -> Result<()> {
+    start_loads(harness)?;
     let span = harness.run_for(MAX_AGE * harness.select_form(2, 10));
     harness.expect_hit_rate("from disk", span, HEALTHY_HIT_RATE);
     let DiskStatus { read_bytes, expired_blocks, .. } = fetch_disk_status(harness, 0)?;
@@ -74,4 +86,52 @@ pub fn damage_disks(harness: &mut Harness) -> Result<()> {
     let span = harness.run_for(millis(2000));
     harness.expect_hit_rate("with two damaged disks", span, 0.05);
     harness.testbed.wait_for_full_ring()
+}
+
+/// Waits until node `index` has rejoined, and requires that its disk had one of the `expected` outcomes.
+fn require_import(harness: &mut Harness, index: usize, expected: &[&str]) -> Result<()> {
+    harness.testbed.wait_for_full_ring()?;
+    let DiskStatus { last_import, imported_blocks, .. } = fetch_disk_status(harness, index)?;
+    harness.require(
+        expected.contains(&&*last_import) && (last_import != "kept" || imported_blocks > 0),
+        format!("the import of node {index} is {last_import}, with {imported_blocks} blocks; expected {expected:?}"),
+    );
+    harness.run_for(MAX_AGE);
+    Ok(())
+}
+
+pub fn restart_with_disks(harness: &mut Harness) -> Result<()> {
+    start_loads(harness)?;
+    harness.run_for(MAX_AGE * harness.select_form(1, 10));
+
+    harness.add_note("restart node 0, and purge during its absence");
+    harness.testbed.terminate_node(0)?;
+    let directory = harness.testbed.disk_directory.as_ref().context("the testbed has no disks")?.path();
+    let path = directory.join(format!("{}.disk.checkpoint", harness.testbed.get_node_name(0)));
+    let stale_checkpoint = std::fs::read(&path)?;
+    purge_tenant(harness, PURGED_TENANT, None, |_| Ok(()))?;
+    harness.testbed.respawn_node(0)?;
+    require_import(harness, 0, &["kept"])?;
+
+    let epoch = harness.testbed.find_epoch(1);
+    harness.pause_node(1)?;
+    harness.testbed.wait_for_removal(epoch)?;
+    purge_tenant(harness, PURGED_TENANT, None, |_| Ok(()))?;
+    harness.resume_node(1)?;
+    require_import(harness, 1, &["kept"])?;
+
+    // Peers keep a key for 30 s after its use, so the two purges since this checkpoint are applied again.
+    harness.add_note("kill node 0, and give it its old checkpoint");
+    harness.testbed.kill_node(0)?;
+    std::fs::write(&path, stale_checkpoint)?;
+    harness.testbed.respawn_node(0)?;
+    require_import(harness, 0, &["kept", "no_key"])?;
+
+    harness.add_note("restart node 2 after a purge and a wipe");
+    harness.testbed.terminate_node(2)?;
+    purge_tenant(harness, PURGED_TENANT, None, |_| Ok(()))?;
+    harness.testbed.wipe_store()?;
+    harness.testbed.respawn_node(2)?;
+    require_import(harness, 2, &["other_generation"])?;
+    harness.expect_recovery("the restarts").map(drop)
 }

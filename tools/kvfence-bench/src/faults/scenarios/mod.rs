@@ -151,6 +151,12 @@ pub const SCENARIOS: &[Scenario] = &[
         "Hits from disk with a purge, a maximum age, moves, a crash and damaged files",
     )
     .configure_with(disk::add_disks),
+    Scenario::new(
+        "disk-restart",
+        disk::restart_with_disks,
+        "Nodes keep their disks through restarts and a pause, with purges, a stale checkpoint and a wipe",
+    )
+    .configure_with(disk::add_traced_disks),
     Scenario::new("quota", tenants::exceed_quota, "A tenant that writes far more than its quota")
         .configure_with(|config| config.node_arguments.push(tenants::format_quota_flag())),
     Scenario::new("tls", soak::inject_each_fault, "One fault of each kind over TLS")

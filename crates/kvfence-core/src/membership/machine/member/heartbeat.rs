@@ -107,6 +107,7 @@ impl Member {
             state_revision: self.standing.state_revision,
             progress: self.stored_progress,
             is_reachable: process.own_address.is_reached_by_most(&self.view.neighbors.successors),
+            is_importing: process.claimed_epoch.is_some(),
             is_draining: process.goal != Goal::Serve,
         })
     }

@@ -6,6 +6,7 @@
 mod duties;
 mod heartbeat;
 mod purges;
+mod restarts;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use crate::membership::purge_completion::FinalWaits;
 use crate::membership::purge_log::PurgeLog;
 use crate::membership::reachability::AddressChecks;
 use crate::membership::records::{Fingerprint, Heartbeat, Progress, Registration, Stored};
+use crate::membership::restart_keys::{Claim, HeldKeys, RestartKey};
 use crate::membership::snapshot::Snapshot;
 use crate::membership::witness::GapFreeRun;
 use crate::ring::{Epoch, MemberState};
@@ -114,6 +116,9 @@ pub(super) struct Member {
     computed_progress: Option<Progress>,
     linked_fingerprints: Vec<Fingerprint>,
     address_checks: AddressChecks,
+    restart_key: Option<RestartKey>,
+    held_keys: HeldKeys,
+    claim: Option<Claim>,
 }
 
 impl Member {
@@ -143,6 +148,9 @@ impl Member {
         process.own_address.restart_timer(now);
         process.counters.epoch_count += 1;
         process.outputs.push_back(Output::BeginEpoch(epoch, log.get_history().clone()));
+        let restart_key =
+            (!process.restart_timeout.is_zero()).then(|| RestartKey(process.random.generate_bytes().into()));
+        process.outputs.extend(restart_key.clone().map(Output::SetRestartKey));
         let mut member = Self {
             epoch,
             view,
@@ -170,6 +178,9 @@ impl Member {
             computed_progress: None,
             linked_fingerprints: Vec::new(),
             address_checks: AddressChecks::default(),
+            restart_key,
+            held_keys: HeldKeys::default(),
+            claim: None,
         };
         member.adopt_ring(process);
         member.complete_renewal(sent_at, process, now);
@@ -218,6 +229,7 @@ impl Member {
         calls.extend(self.address_checks.plan_round(predecessors, self.epoch.incarnation, &timing, now));
         calls.extend(self.plan_age_inquiry(process, now));
         process.outputs.extend(calls.into_iter().map(Output::CallPeer));
+        self.poll_restart_keys(process, now);
         self.publish_lease(process);
         let is_handing_over = self.handed_over_revision < self.view.cache.get_ring().version.member_revision;
         self.handover_poll_at =
@@ -235,6 +247,7 @@ impl Member {
             self.lease.get_round_time(),
             self.address_checks.get_round_time(),
             self.calls.get_wake_time(),
+            self.claim.as_ref().and_then(|claim| claim.next_round_at),
         ];
         times.into_iter().flatten().fold(self.get_end_time(), Timestamp::min)
     }
@@ -246,6 +259,7 @@ impl Member {
         process: &mut Process,
         now: Timestamp,
     ) {
+        self.handle_key_reply(call, &reply, process);
         match (&call.request, &reply) {
             (PeerRequest::GetCompletionAges, PeerReply::CompletionAges(ages)) => {
                 self.inherit_completions(ages, process, now)
@@ -264,7 +278,7 @@ impl Member {
             }
             (PeerRequest::CheckAddress { incarnation, .. }, _) => {
                 self.address_checks.record_success(*incarnation, now);
-                if let PeerReply::Reached { sequence } = reply {
+                if let PeerReply::Reached { sequence, .. } = reply {
                     self.address_checks.record_arrival(*incarnation);
                     // Other nodes may be about to remove a silent member, so its report is compared with the store at once.
                     let silence = self.view.monitor.record_report(*incarnation, sequence, now);

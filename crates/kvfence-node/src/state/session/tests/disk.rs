@@ -230,7 +230,7 @@ fn t3_held_read_is_no_hit_after_a_purge_an_expiry_or_the_end_of_the_lease_or_the
         (|node| node.set_lease(None), Reply::Rejected(Rejection::NoLease)),
         (
             |node| {
-                node.end_epoch().unwrap().close();
+                node.end_epoch(Timestamp::ZERO).unwrap().close();
                 let epoch = Epoch { revision: 2, ..EPOCH };
                 node.begin_epoch(epoch, Arc::default());
                 node.set_lease(Some(Lease { epoch, expires_at: Timestamp::ZERO + 60 * SECOND }));
