@@ -49,8 +49,10 @@ fn wait_until(description: &str, mut is_done: impl FnMut() -> Result<bool>) -> R
 fn main() -> Result<()> {
     let Options { directory, memory, blocks } = Options::parse();
     let directory = tempfile::tempdir_in(directory)?;
-    // The peer only holds the key. It has too little memory for a drain to matter.
-    let mut cluster = LocalCluster::start(ClusterConfig::new(find_kvfence_executable()?, 1, 2 << 20))?;
+    let mut cluster = LocalCluster::start(ClusterConfig::new(find_kvfence_executable()?, 0, 2 << 20))?;
+    // The peer only holds the key. Its quota refuses the samples that a drain would move.
+    let mut peer = cluster.create_node_spec(0)?;
+    peer.arguments.push("--default-tenant-quota=1KiB".into());
     let mut spec = cluster.create_node_spec(1)?;
     spec.arguments.extend([
         format!("--memory={}", memory.0),
@@ -58,7 +60,7 @@ fn main() -> Result<()> {
     ]);
     spec.arguments
         .extend(["--weight=10000", "--disk-write-limit=10GB/s", "--drain-timeout=0s"].map(String::from));
-    cluster.add_nodes(vec![spec])?;
+    cluster.add_nodes(vec![peer, spec])?;
     cluster.wait_until_ready(1)?;
     let client =
         Client::new(ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(cluster.get_seeds()) })?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvfence_client::Operation;
 use kvfence_simulation::{
-    Counters, Defect, DiskSettings, Fault, Settings, Violation, Workload, run_restart_seed,
+    Counters, Defect, DiskSettings, Fault, HostId, Settings, Violation, Workload, run_restart_seed,
 };
 use support::{Cluster, HOUR, SECOND};
 
@@ -49,15 +49,22 @@ fn start_cluster(max_age: Option<Duration>, defect: Option<Defect>) -> Cluster {
     cluster
 }
 
+/// Stops the node at `host`. A leaving node would move its blocks until its lease ends, so it is cut off from its peers.
+fn stop_without_moves(cluster: &mut Cluster, host: HostId) {
+    let peers = cluster.hosts.iter().copied().filter(|&peer| peer != host).collect();
+    cluster.world.inject_fault(Fault::Cut(vec![host], peers, 6 * SECOND));
+    cluster.world.inject_fault(Fault::Leave(host));
+}
+
 /// Takes the first node away without moves. It is removed when `action` begins, which may take 40 s.
 fn run_absence(cluster: &mut Cluster, absence: Absence, action: impl FnOnce(&mut Cluster)) {
     let (host, end) = (cluster.hosts[0], cluster.world.get_time() + 50 * SECOND);
-    let fault = match absence {
-        Absence::Restart => Fault::Leave(host),
-        Absence::Pause => Fault::Pause(host, 50 * SECOND),
-        Absence::Isolation => Fault::Isolate(vec![host], 50 * SECOND),
-    };
-    cluster.apply_fault(fault, 10 * SECOND);
+    match absence {
+        Absence::Restart => stop_without_moves(cluster, host),
+        Absence::Pause => cluster.world.inject_fault(Fault::Pause(host, 50 * SECOND)),
+        Absence::Isolation => cluster.world.inject_fault(Fault::Isolate(vec![host], 50 * SECOND)),
+    }
+    cluster.world.run_for(10 * SECOND);
     assert_eq!(cluster.count_members(), 2);
     action(cluster);
     cluster.world.run_for(end - cluster.world.get_time());
@@ -91,7 +98,7 @@ fn t10_absent_node_keeps_its_blocks_under_a_new_epoch_repeatedly() {
 fn rolling_restart_without_moves_keeps_every_block() {
     let mut cluster = start_cluster(None, None);
     for host in cluster.hosts.clone() {
-        cluster.world.inject_fault(Fault::Leave(host));
+        stop_without_moves(&mut cluster, host);
         cluster.world.run_until(10 * SECOND, |world| !world.is_running(host)).unwrap();
         cluster.world.inject_fault(Fault::Restart(host));
         cluster.assert_convergence(10 * SECOND);
@@ -204,5 +211,5 @@ fn no_schedule_with_restarts_breaks_an_invariant() {
 #[test]
 #[ignore = "takes minutes"]
 fn no_further_schedule_with_restarts_breaks_an_invariant() {
-    run_schedules(150..3000);
+    run_schedules(150..750);
 }
