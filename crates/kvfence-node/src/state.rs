@@ -3,6 +3,7 @@
 mod disk;
 mod disk_waiters;
 pub mod handover;
+mod imports;
 pub(crate) mod load_shedder;
 pub(crate) mod node;
 pub mod retention;

@@ -9,12 +9,11 @@ use kvfence_core::membership::Timing;
 use kvfence_core::ring::RunLayout;
 use kvfence_node::arena::Arena;
 
-use crate::checker::Checker;
+use crate::checker::{Checker, Payload};
 use crate::fault::Defect;
 use crate::host_cache::HostCache;
 use crate::message::{Message, NodeMessage};
 use crate::network::{HostId, Link, Network};
-use crate::node::DriveContent;
 use crate::workload::{ClientGroup, Workload};
 
 /// A world that needs more memory has its own arena.
@@ -134,6 +133,15 @@ impl Settings {
             defect: None,
         }
     }
+}
+
+/// What outlives a process.
+#[derive(Clone, Default)]
+pub struct DriveContent {
+    /// By offset.
+    pub records: BTreeMap<u64, Payload>,
+    /// Each payload whose write has begun, by its checksum.
+    pub payloads: BTreeMap<u64, Payload>,
 }
 
 pub struct Context {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use serde::Serialize;
 
-use super::peer::PeerCall;
+use super::peer::{PeerCall, RestartKey};
 use super::purge_history::PurgeHistory;
 use super::records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
-use super::restart_keys::{ClaimError, Release, RestartKey};
+use super::restart_keys::{ClaimError, Release};
 use super::store::Transaction;
 use super::timing::Timing;
 use crate::lease::Lease;

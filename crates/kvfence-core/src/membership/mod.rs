@@ -32,11 +32,11 @@ mod witness;
 
 pub use interface::{Config, Output, Phase, PurgeError, Statistics};
 pub use machine::Machine;
-pub use peer::{PeerCall, PeerReply, PeerRequest};
+pub use peer::{Deposit, PeerCall, PeerReply, PeerRequest, RestartKey};
 pub use promise::{find_quorum_time, get_vote_quorum};
 pub use purge_history::{CompletionAges, MAX_RETAINED_PURGE_COUNT, PurgeHistory};
 pub use records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
-pub use restart_keys::{ClaimError, Deposit, Release, RestartKey};
+pub use restart_keys::{ClaimError, Release};
 pub use ring_cache::read_rings;
 pub use timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, MIN_MEMBER_TIMEOUT, Timing};
 

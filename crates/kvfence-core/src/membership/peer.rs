@@ -1,14 +1,35 @@
 //! The membership messages between nodes.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use super::purge_history::CompletionAges;
-use super::restart_keys::{Deposit, RestartKey};
 use crate::ring::{Epoch, Generation};
 use crate::time::Timestamp;
+
+/// The random key of one epoch, which also encrypts its checkpoint. It is overwritten on drop.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartKey(pub Zeroizing<[u8; 32]>);
+
+impl fmt::Debug for RestartKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("RestartKey")
+    }
+}
+
+/// What a member with a disk adds to its answer to an address check, while it has a lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub(super) key: RestartKey,
+    /// The member's clock at the answer.
+    pub(super) clock: Timestamp,
+    /// The longest time for which the checker keeps the key.
+    pub(super) timeout: Duration,
+}
 
 /// A message from one node to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

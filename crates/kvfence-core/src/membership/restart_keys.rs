@@ -5,14 +5,10 @@
 //! deposits a random key with its answers to address checks, and the key's release is that peer's statement.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
-
-use super::peer::{PeerCall, PeerReply, PeerRequest};
+use super::peer::{Deposit, PeerCall, PeerReply, PeerRequest, RestartKey};
 use super::timing::Timing;
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::ring::{Epoch, Member, Ring};
@@ -20,26 +16,6 @@ use crate::time::Timestamp;
 
 /// A peer erases a key this long after it has read the node's next epoch.
 const CLAIM_PERIOD: Duration = Duration::from_secs(30);
-
-/// The random key of one epoch, which also encrypts its checkpoint. It is overwritten on drop.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RestartKey(pub Zeroizing<[u8; 32]>);
-
-impl fmt::Debug for RestartKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("RestartKey")
-    }
-}
-
-/// What a member with a disk adds to its answer to an address check, while it has a lease.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Deposit {
-    pub(super) key: RestartKey,
-    /// The member's clock at the answer.
-    pub(super) clock: Timestamp,
-    /// The longest time for which the checker keeps the key.
-    pub(super) timeout: Duration,
-}
 
 /// A peer's permission to take over a disk.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -20,7 +20,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::checker::{Payload, read_payload};
-use crate::context::{Context, DiskSettings};
+use crate::context::{Context, DiskSettings, DriveContent};
 use crate::message::{Message, NodeMessage};
 use crate::network::HostId;
 
@@ -33,15 +33,6 @@ enum Job {
     Read(ReadJob, Option<Allocation>),
     /// With the payload of each record that comes from memory.
     Write(WriteJob, Vec<Option<Payload>>),
-}
-
-/// What outlives a process.
-#[derive(Clone, Default)]
-pub struct DriveContent {
-    /// By offset.
-    records: BTreeMap<u64, Payload>,
-    /// Each payload whose write has begun, by its checksum.
-    payloads: BTreeMap<u64, Payload>,
 }
 
 pub(super) struct Drive {

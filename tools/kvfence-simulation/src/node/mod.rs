@@ -15,7 +15,7 @@ use connections::{Connection, WakeQueue};
 use copies::CopyCheck;
 use cpu::FrameQueue;
 use drive::Drive;
-pub use drive::{DriveContent, draw_disk_settings};
+pub use drive::draw_disk_settings;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::{Lease, subtract_drift_margin};

@@ -3,8 +3,8 @@
 use super::Member;
 use crate::membership::interface::Output;
 use crate::membership::machine::process::Process;
-use crate::membership::peer::{PeerCall, PeerReply, PeerRequest};
-use crate::membership::restart_keys::{Claim, Deposit};
+use crate::membership::peer::{Deposit, PeerCall, PeerReply, PeerRequest};
+use crate::membership::restart_keys::Claim;
 use crate::ring::Epoch;
 use crate::time::Timestamp;
 
