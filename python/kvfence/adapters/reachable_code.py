@@ -7,13 +7,14 @@ the Python modules found that way, and in every class found so far, because a re
 import functools
 import inspect
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import torch
 
 from kvfence.adapters import hub_kernels
+from kvfence.adapters.bound_values import describe_part, is_foreign, iterate_parts, list_function_values
 from kvfence.adapters.forward_methods import describe_code, hash_code, iterate_closure, iterate_function_names
 
 # The search records a function of these packages, but not what it calls. They patch themselves on first use.
@@ -29,15 +30,23 @@ _IMPLICIT_METHODS = (
 
 
 class ReachableCode:
-    """Records each binding of a name that `functions` and the methods of `classes` can reach."""
+    """Records each binding of a name that `functions` and the methods of `classes` can reach.
 
-    def __init__(self, classes: Iterable[type], functions: Iterable[Any]) -> None:
+    It also records the data of foreign code, apart from that of `model_package`, which the operator verifies.
+    """
+
+    def __init__(self, classes: Iterable[type], functions: Iterable[Any], model_package: str) -> None:
+        self._model_package = model_package
+        # By the name of its owner: a function that returns the current data.
+        self._data_readers: list[tuple[str, Callable[[], object]]] = []
         # By module or class name, and name in it.
         self._bindings: dict[tuple[str, str], tuple[Any, Any]] = {}
         self._names = set(_IMPLICIT_METHODS)
         self._classes = {torch.Tensor, *classes}
         self._functions: set[FunctionType] = set()
         self._pending = list(functions)
+        bound_functions = list(filter(self._is_bound_to_data, self._pending))
+        self._record_data("", lambda: bound_functions)
         while self._pending:
             while self._pending:
                 self._visit(self._pending.pop())
@@ -46,15 +55,31 @@ class ReachableCode:
                 for name in self._names & vars(owner).keys():
                     self._record(f"{owner.__module__}.{owner.__qualname__}", vars(owner), name)
         self._state = self._read_state()
+        self._data = self._describe_data()
 
     def describe(self) -> list[object]:
         """Return a description that is equal in all processes that would run the same code."""
         bindings = [(key, _describe_value(value)) for key, (_, value) in sorted(self._bindings.items())]
-        return [bindings, sorted(repr(_describe_value(each)) for each in self._functions)]
+        return [bindings, sorted(repr(_describe_value(each)) for each in self._functions), self._data]
 
     def has_changed(self) -> bool:
         state = self._read_state()
-        return len(state) != len(self._state) or any(map(_is_different, state, self._state))
+        if len(state) != len(self._state) or any(map(_is_different, state, self._state)):
+            return True
+        return self._describe_data() != self._data
+
+    def _describe_data(self) -> list[tuple[str, list[str]]]:
+        return sorted(
+            (name, list(map(describe_part, iterate_parts(read_data()))))
+            for name, read_data in self._data_readers
+        )
+
+    def _is_patch_module(self, module_name: str) -> bool:
+        return is_foreign(module_name) and module_name.partition(".")[0] != self._model_package
+
+    def _record_data(self, name: str, read_data: Callable[[], object]) -> None:
+        self._data_readers.append((name, read_data))
+        self._pending += filter(callable, iterate_parts(read_data()))
 
     def _read_state(self) -> list[object]:
         state = [namespace.get(name) for (_, name), (namespace, _) in self._bindings.items()]
@@ -67,9 +92,19 @@ class ReachableCode:
         value = namespace[name]
         is_constant = isinstance(value, _CONSTANT_TYPES) and not name.startswith("_")
         is_code = callable(value) or isinstance(value, property | staticmethod | classmethod | ModuleType)
-        if (is_constant or is_code) and (owner_name, name) not in self._bindings:
+        has_data = (self._is_patch_module(owner_name) and not name.startswith("__")) or (
+            is_code and self._is_bound_to_data(_unwrap_static_method(value))
+        )
+        if (is_constant or is_code or has_data) and (owner_name, name) not in self._bindings:
             self._bindings[owner_name, name] = (namespace, value)
             self._pending.append(value)
+            if has_data:
+                self._record_data(f"{owner_name}.{name}", lambda: _unwrap_static_method(value))
+
+    def _is_bound_to_data(self, function: Any) -> bool:
+        owner = function.__self__ if inspect.ismethod(function) else function
+        is_generic = isinstance(owner, functools.partial | torch.nn.Module)
+        return is_generic or (not isinstance(owner, type) and self._is_patch_module(type(owner).__module__))
 
     def _visit(self, value: Any) -> None:
         if isinstance(value, type):
@@ -79,7 +114,11 @@ class ReachableCode:
         for function in _iterate_functions(value):
             if function not in self._functions:
                 self._functions.add(function)
-                if _is_transparent(function.__globals__.get("__name__", "")):
+                module_name = function.__globals__.get("__name__", "")
+                if self._is_patch_module(module_name):
+                    name = f"{module_name}.{function.__code__.co_qualname}"
+                    self._record_data(name, functools.partial(list_function_values, function))
+                if _is_transparent(module_name):
                     names = set(_iterate_names(function.__code__))
                     self._names |= names
                     self._search_module(function.__globals__, names, set())
@@ -109,6 +148,10 @@ def _is_different(value: object, recorded: object) -> bool:
     if isinstance(value, CodeType) and isinstance(recorded, CodeType):
         return hash_code(value) != hash_code(recorded)
     return not isinstance(value, _CONSTANT_TYPES) or value != recorded
+
+
+def _unwrap_static_method(value: Any) -> Any:
+    return value.__func__ if isinstance(value, staticmethod) else value
 
 
 def _unwrap_descriptor(value: Any) -> Any:

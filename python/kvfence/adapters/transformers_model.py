@@ -23,6 +23,7 @@ from kvfence.adapters.forward_methods import (
     is_stateless_function,
     iterate_function_names,
 )
+from kvfence.adapters.interceptors import list_interceptors
 from kvfence.adapters.processor import find_team_size, get_mkl_thread_counts
 from kvfence.adapters.reachable_code import ReachableCode
 from kvfence.adapters.vllm.content import hash_content
@@ -56,6 +57,7 @@ class ModelGuard:
         self._reachable_code = ReachableCode(
             [*map(type, self._modules), transformers.DynamicCache, transformers.DynamicLayer],
             self._list_functions(),
+            type(model).__module__.partition(".")[0],
         )
         self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
         self._config_fields = copy.deepcopy(_get_config_fields(model))
@@ -99,6 +101,7 @@ class ModelGuard:
             or self._describe_functions() != self._code_descriptions
             or self._reachable_code.has_changed()
             or has_global_hooks()
+            or bool(list_interceptors())
             or _get_config_fields(self._model) != self._config_fields
             or self._model.config.dtype not in self._config_dtypes
             or _describe_precision(self._model.device) != self._precision
@@ -323,6 +326,12 @@ def check_model(model: Any, verified_model_type: str | None) -> None:
     refusals.refuse_if(
         has_global_hooks() or not all(map(describe_forward, modules)),
         "a module has a forward hook or a replaced forward method",
+        "remove it",
+    )
+    interceptors = list_interceptors()
+    refusals.refuse_if(
+        interceptors,
+        f"a mode or a torch.library kernel replaces PyTorch's operators ({', '.join(interceptors)})",
         "remove it",
     )
     refusals.raise_if_any()
