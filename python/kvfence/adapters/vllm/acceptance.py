@@ -31,6 +31,12 @@ _PREFILL_DECODE_CONNECTORS = (
     *("NixlConnector", "NixlPullConnector", "NixlPushConnector"),
     *("MooncakeConnector", "MooncakePullConnector", "MoRIIOConnector"),
 )
+# In vLLM 0.36, these raise if a media item's grid exceeds its prompt. Others then return more positions than
+# the prompt has tokens, and the GPU runner writes the excess over the positions of another request.
+_CHECKED_MROPE_ARCHITECTURES = [
+    f"{name}ForConditionalGeneration"
+    for name in ("Qwen3VL", "Qwen3VLMoe", "Qwen3_5", "Qwen3_5Moe", "Qwen4Exp", "Qwen4Moe")
+]
 _WORKER_CLASSES = ("vllm.v1.worker.cpu_worker.CPUWorker", "vllm.v1.worker.gpu_worker.Worker")
 # These read the files that `compute_files_digest` hashes.
 _LOAD_FORMATS = ("auto", "hf", "safetensors", "fastsafetensors", "runai_streamer", "pt", "mistral")
@@ -166,6 +172,7 @@ def require_safe_engine(
         rope_types=_list_rope_types(config.model_config),
         verified_model_type=settings.get("verified_model_type"),
     )
+    _check_front_end(refusals, config.model_config)
     _check_layers(refusals, config, kv_cache_configs, coverage)
     refusals.raise_if_any()
 
@@ -192,7 +199,7 @@ def _check_settings(
             _PREFILL_DECODE_CONNECTORS,
             "remove it: kvfence cannot verify the state that another cache loads",
         )
-    if importlib.metadata.version("vllm").startswith("0.33."):
+    if _is_old_release():
         stage_count = config.parallel_config.pipeline_parallel_size
         refusals.require_one_of("parallel_config.pipeline_parallel_size", stage_count, [1], "use vLLM 0.36")
     # For Qwen4, vLLM derives each step's n-grams from the request's tokens, also after a hit.
@@ -206,6 +213,23 @@ def _check_settings(
         get_setting(config, "model_config.hf_config.quantization_config_file"),
         "hf_overrides names a quantization_config_file, which kvfence does not hash",
         "pass its content as quantization_config_dict_json",
+    )
+
+
+def _check_front_end(refusals: Refusals, model: Any) -> None:
+    """Behind the Rust or gRPC front end, text requests use the cache beside a caller's own media tensors."""
+    has_checked_positions = (
+        model.architecture in _CHECKED_MROPE_ARCHITECTURES
+        and not model.using_transformers_backend()
+        and not _is_old_release()
+    )
+    refusals.refuse_if(
+        model.supports_multimodal_inputs
+        and model.uses_mrope
+        and not has_checked_positions
+        and not get_setting(model, "_kvfence_marker.is_restricted"),
+        "this front end passes a caller's image grid, which can overwrite another request's M-RoPE positions",
+        "unset grpc, VLLM_USE_RUST_FRONTEND and disable_hybrid_kv_cache_manager, or set language_model_only",
     )
 
 
@@ -295,10 +319,13 @@ def _list_rope_types(model_config: Any) -> set[str]:
     if model_config.max_model_len <= getattr(model_config.hf_text_config, "max_position_embeddings", 0):
         rope_types.add("dynamic")
     # vLLM 0.36 fixes these factors in that code too.
-    is_old_release = importlib.metadata.version("vllm").startswith("0.33.")
-    if not (is_old_release and model_config.using_transformers_backend()):
+    if not (_is_old_release() and model_config.using_transformers_backend()):
         rope_types.add("longrope")
     return rope_types
+
+
+def _is_old_release() -> bool:
+    return importlib.metadata.version("vllm").startswith("0.33.")
 
 
 def check_loaded_model(model: Any) -> None:
