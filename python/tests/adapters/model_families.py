@@ -3,7 +3,7 @@
 import copy
 import json
 import re
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -311,11 +311,23 @@ _DEEPSEEK_V4 = Family(
     },
     architecture="DeepseekV4ForCausalLM",
 )
+
+
+def _add_drafter(family: Family, method: str) -> Family:
+    drafter = {"speculative_config": {"method": method, "num_speculative_tokens": 2}}
+    fields = family.fields | {"num_nextn_predict_layers": 1, "mtp_num_hidden_layers": 1}
+    return replace(family, fields=fields, engine_arguments=family.engine_arguments | drafter)
+
+
 # The families with compressed states, each with little more than the fewest pages that vLLM permits.
 DIGEST_FAMILIES = {
     "deepseek_v4": (_DEEPSEEK_V4, 280),
     "glm5_next": (GPU_FAMILIES["glm5_next"], 13),
     "qwen4": (GPU_FAMILIES["qwen4"], 27),
+    "deepseek_v4_mtp": (_add_drafter(_DEEPSEEK_V4, "mtp"), 300),
+    "glm_moe_dsa_mtp": (_add_drafter(GPU_FAMILIES["glm_moe_dsa"], "mtp"), 36),
+    "glm5_next_ngram": (_add_drafter(GPU_FAMILIES["glm5_next"], "ngram"), 17),
+    "qwen4_mtp": (_add_drafter(GPU_FAMILIES["qwen4"], "mtp"), 33),
 }
 
 

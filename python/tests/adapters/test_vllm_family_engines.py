@@ -103,6 +103,20 @@ def test_direct_connector_restores_the_same_logits(start_engine, name, prompts):
         check_hits(reader, name, prompts, cold_runs)
 
 
+@pytest.mark.timeout(1200)
+@pytest.mark.parametrize(
+    ("name", "route"),
+    [("deepseek_v3", OFFLOADING), ("deepseek_v3", DIRECT), ("deepseek_v4", OFFLOADING)],
+    ids=["mla_tier", "mla_direct", "sparse_tier"],
+)
+def test_each_tensor_parallel_rank_gets_its_latents(start_engine, name, route, prompts):
+    """The tier stores only the first rank's latents and indexer keys, and loads them into every rank."""
+    with start_engine(route, tensor_parallel_size=2) as writer:
+        cold_runs = run_writer(writer, prompts)
+    with start_engine(route, tensor_parallel_size=2) as reader:
+        check_hits(reader, name, prompts, cold_runs)
+
+
 @pytest.mark.parametrize("name", ["qwen3_vl"])
 def test_positions_behind_a_restored_image_are_right(start_engine, tmp_path, prompts):
     """An image has fewer positions than tokens, so each later position depends on its shape."""

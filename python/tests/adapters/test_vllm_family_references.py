@@ -57,3 +57,4 @@ def test_random_workloads_read_only_correct_state(workload_counts, name):
     counts = workload_counts[name]
     assert not isinstance(counts, str), counts
     assert counts["hit_tokens"] > 4000
+    assert bool(counts["rejected_drafts"]) == name.endswith(("mtp", "ngram"))

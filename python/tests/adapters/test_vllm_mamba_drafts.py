@@ -6,7 +6,6 @@ one state for each draft token, and the next step continues from that of the las
 
 import random
 from collections import Counter
-from dataclasses import dataclass
 
 import numpy as np
 import pytest
@@ -18,6 +17,7 @@ from test_vllm_scheduler import (  # noqa: F401
     create_config,
     model_directory,
 )
+from vllm_draft_progress import Progress
 from vllm_setup import OFFLOADING, PAGE_TOKENS
 from vllm_simulation import WRONG_STATE, Engine, create_prompt, generate_tokens, run_random_workload
 
@@ -28,16 +28,6 @@ pytestmark = setup.requires_offloading
 STAGES = [["full", "mamba"]]
 CASES = [pytest.param(1, NGRAM, id="ngram"), pytest.param(2, {"drafter": "mtp"}, id="mtp_async")]
 OTHER_DRAFTERS = [pytest.param(1, {"drafter": each}, id=each) for each in ("mtp", "eagle", "eagle3")]
-
-
-@dataclass
-class Progress:
-    """What the worker knows of a request. With steps in flight, the scheduler assumes accepted drafts."""
-
-    token_count: int
-    # The running state is in the page `column + offset` of the page table.
-    column: int
-    offset: int = 0
 
 
 class DraftingEngine(Engine):
@@ -51,7 +41,7 @@ class DraftingEngine(Engine):
         # A request is new again after a preemption.
         if any(each.req_id == request_id for each in plan.scheduled_new_reqs):
             start = run.request.num_computed_tokens - count
-            self._progress[request_id] = Progress(start, (start - 1) // PAGE_TOKENS)
+            self._progress[request_id] = Progress(start, PAGE_TOKENS)
             run.hit_tokens = start if run.hit_tokens is None else run.hit_tokens
         progress = self._progress[request_id]
         start, draft_count = progress.token_count, len(plan.scheduled_spec_decode_tokens.get(request_id, []))
@@ -64,7 +54,7 @@ class DraftingEngine(Engine):
         for name, group_id, words in self._layers:
             states, page_ids = self._compute_states(run, name), np.array(page_tables[group_id])
             if name.endswith("mamba"):
-                found = words[page_ids[progress.column + progress.offset], 0, :1] if start else states[:0]
+                found = words[progress.find_page(page_ids), 0, :1] if start else states[:0]
                 expected = states[start - 1 : start] if start else found
             else:
                 read = np.arange(start)
@@ -74,27 +64,11 @@ class DraftingEngine(Engine):
                 states[:] = WRONG_STATE
             states[accepted_end:] = WRONG_STATE
             if name.endswith("mamba"):
-                self._write_states(words, page_ids, progress, states[certain_end - 1 : end], certain_end)
+                progress.write_states(words[:, 0], page_ids, states[certain_end - 1 : end], certain_end)
             else:
                 written = np.arange(start, end)
                 words[page_ids[written // PAGE_TOKENS], written % PAGE_TOKENS] = states[written, None]
         return run.tokens[certain_end : accepted_end + 1] if end >= run.request.num_tokens else []
-
-    def _write_states(self, words, page_ids, progress, states, certain_end):
-        """`states` has the state after `certain_end` tokens, and then that after each draft token."""
-        progress.column = (certain_end + len(states) - 2) // PAGE_TOKENS
-        progress.offset = progress.token_count - certain_end
-        words[page_ids[progress.column : progress.column + len(states)], 0] = states[:, None]
-        boundary = progress.token_count // PAGE_TOKENS * PAGE_TOKENS
-        if boundary >= certain_end:
-            self._copy_boundary_state(words, page_ids, progress, boundary, boundary - certain_end)
-
-    def _copy_boundary_state(self, words, page_ids, progress, boundary, offset):
-        """The accepted tokens have completed a page, which gets the state at its end."""
-        column = boundary // PAGE_TOKENS - 1
-        words[page_ids[column]] = words[page_ids[progress.column + offset]]
-        if column == progress.column:
-            progress.offset = 0
 
 
 @pytest.mark.parametrize(("overlap", "arguments"), CASES + OTHER_DRAFTERS)

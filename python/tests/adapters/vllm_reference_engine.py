@@ -20,7 +20,10 @@ import torch
 import vllm_setup as setup
 from model_families import GPU_FAMILIES
 from reference_state import LayerPages, run_forward
+from vllm.config import set_current_vllm_config
 from vllm.engine.arg_utils import EngineArgs
+from vllm.model_executor.model_loader.utils import initialize_model
+from vllm.utils.torch_utils import set_default_torch_dtype
 from vllm.v1.worker.utils import allocate_kv_cache
 from vllm_simulation import Engine, create_prompt
 
@@ -40,6 +43,9 @@ class ReferenceEngine(Engine):
         config.cache_config.num_gpu_blocks_override = page_count
         with vllm_mock_gpu.HostTensors():
             model = create_empty_model(config, "cpu")
+            if config.speculative_config and config.speculative_config.method == "mtp":
+                with set_current_vllm_config(config), set_default_torch_dtype(config.model_config.dtype):
+                    initialize_model(config, model_config=config.speculative_config.draft_model_config)
             self._cache_config, self.worker_config = plan_caches(config)
         layout = config.cache_config.get_resolved_kv_cache_layout()
         self.tensors = allocate_kv_cache(self.worker_config, torch.device("cpu"), layout)
@@ -75,12 +81,7 @@ class ReferenceEngine(Engine):
         run = self._runs[request_id]
         end = run.request.num_computed_tokens
         start = end - plan.num_scheduled_tokens[request_id]
-        page_tables = self.scheduler.kv_cache_manager.get_block_ids(request_id)
-        layers = [
-            LayerPages(name, spec, group.manager_config, self.tensors[name], page_ids)
-            for group, page_ids in zip(self.worker_config.kv_cache_groups, page_tables, strict=True)
-            for name, spec in group.kv_cache_specs.items()
-        ]
+        layers = self._list_layers(request_id)
         if run.hit_tokens is None:
             run.hit_tokens = start
             for layer in layers:
@@ -88,6 +89,14 @@ class ReferenceEngine(Engine):
                     layer.tensor.view(torch.uint8)[layer.page_ids] = 0
         self._compute_step(run, layers, start, end)
         return [run.tokens[end]] if end >= run.request.num_tokens else []
+
+    def _list_layers(self, request_id):
+        page_tables = self.scheduler.kv_cache_manager.get_block_ids(request_id)
+        return [
+            LayerPages(name, spec, group.manager_config, self.tensors[name], page_ids)
+            for group, page_ids in zip(self.worker_config.kv_cache_groups, page_tables, strict=True)
+            for name, spec in group.kv_cache_specs.items()
+        ]
 
     def _compute_step(self, run, layers, start, end):
         logits = run_forward(self.reference, layers, run.tokens, start, end)
