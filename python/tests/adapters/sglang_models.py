@@ -4,6 +4,7 @@ import json
 from dataclasses import replace
 from pathlib import Path
 
+import safetensors.torch
 import tokenizers
 import transformers
 from model_families import FAMILIES, Family
@@ -61,6 +62,14 @@ def save_gemma_processor(directory: Path) -> None:
     update_config(directory, boi_token_index=IMAGE_START, image_token_index=IMAGE, eoi_token_index=IMAGE_END)
 
 
+def randomize_image_projection(directory: Path) -> None:
+    """transformers initializes Gemma's with zeros, so that an image would have no effect."""
+    path = directory / "model.safetensors"
+    weights = safetensors.torch.load(path.read_bytes())
+    name = next(each for each in weights if each.endswith("mm_input_projection_weight"))
+    safetensors.torch.save_file(weights | {name: weights[name].clone().normal_()}, path)
+
+
 def save_model(name: str, directory: Path) -> list[object]:
     """Return the arguments with which SGLang serves the family `name`."""
     _FAMILIES[name].save_model(directory)
@@ -68,6 +77,7 @@ def save_model(name: str, directory: Path) -> list[object]:
         save_qwen_processor(directory)
     elif name == "gemma3":
         save_gemma_processor(directory)
+        randomize_image_projection(directory)
     else:
         return ["--model-path", directory, "--skip-tokenizer-init"]
     # SGLang ignores the images of Gemma 3 by default.

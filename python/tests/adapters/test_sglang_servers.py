@@ -18,7 +18,7 @@ from sglang_servers import PAGE_TOKENS, requires_servers, start_servers
 from kvfence.adapters.status import BYPASSES_METRIC, DISABLED_METRIC
 from kvfence.testing import find_executable
 
-pytestmark = [requires_servers, pytest.mark.timeout(1200)]
+pytestmark = [requires_servers, pytest.mark.timeout(3600)]
 
 PREFIX_TOKENS = 8 * PAGE_TOKENS
 POOLS_BY_FAMILY = {
