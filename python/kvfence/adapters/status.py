@@ -1,16 +1,22 @@
-"""Why an adapter has turned itself off, and why requests bypass it, as metrics of the engine."""
+"""Why an adapter has turned itself off, why requests bypass it, and its audits, as metrics of the engine."""
 
 import functools
 import weakref
 from collections import Counter
 from typing import Any
 
+import kvfence
+
 DISABLED_METRIC = "kvfence_adapter_disabled"
 BYPASSES_METRIC = "kvfence_adapter_bypassed_requests_total"
+AUDITS_METRIC = "kvfence_adapter_audits_total"
 UNTESTED_RELEASE = "untested_release"
 REFUSED_CONFIGURATION = "refused_configuration"
 UNVERIFIED_WEIGHTS = "unverified_weights"
 WEIGHTS_CHANGED = "weights_changed"
+
+_AUDIT_LABELS = ("tenant", "model_version", "result")
+_LABEL_ESCAPES = str.maketrans({"\\": r"\\", '"': r"\"", "\n": r"\n"})
 
 
 class AdapterStatus:
@@ -20,6 +26,8 @@ class AdapterStatus:
         self.adapter_name = adapter_name
         self.disabled_reasons: set[str] = set()
         self.bypass_counts: Counter[str] = Counter()
+        # By tenant, model version and result.
+        self.audit_counts: Counter[tuple[str, str, str]] = Counter()
 
     def record_disabled(self, reason: str) -> bool:
         """Record that the adapter, or a part of it, is off. Return whether `reason` is new."""
@@ -31,13 +39,20 @@ class AdapterStatus:
         """Count a request that neither loads nor stores."""
         self.bypass_counts[reason] += 1
 
+    def record_audit(self, result: str, identity: kvfence.Identity) -> None:
+        """Count an audit. The labels of `identity` let an alert name the purge."""
+        self.audit_counts[identity.tenant, identity.model_version, result] += 1
+
     def encode_metrics(self) -> str:
         """Return the series in Prometheus's text format."""
         series = [(DISABLED_METRIC, reason, 1) for reason in sorted(self.disabled_reasons)]
         series += [(BYPASSES_METRIC, reason, count) for reason, count in self.bypass_counts.items()]
+        lines = [(name, f'reason="{reason}"', value) for name, reason, value in series]
+        for values, count in self.audit_counts.items():
+            labels = map('{}="{}"'.format, _AUDIT_LABELS, (each.translate(_LABEL_ESCAPES) for each in values))
+            lines.append((AUDITS_METRIC, ",".join(labels), count))
         return "".join(
-            f'{name}{{adapter="{self.adapter_name}",reason="{reason}"}} {value}\n'
-            for name, reason, value in series
+            f'{name}{{adapter="{self.adapter_name}",{labels}}} {value}\n' for name, labels, value in lines
         )
 
 
@@ -63,6 +78,14 @@ class ExportedStatus(AdapterStatus):
         if metrics := _create_metrics():
             metrics[BYPASSES_METRIC].labels(self.adapter_name, reason).inc()
 
+    def record_audit(self, result: str, identity: kvfence.Identity) -> None:
+        """See `AdapterStatus`."""
+        super().record_audit(result, identity)
+        if metrics := _create_metrics():
+            metrics[AUDITS_METRIC].labels(
+                self.adapter_name, identity.tenant, identity.model_version, result
+            ).inc()
+
     def close(self) -> None:
         """Withdraw this object from the gauge, so that an alert ends when the adapter is replaced."""
         for decrement in self._gauge_decrements:
@@ -82,5 +105,8 @@ def _create_metrics() -> dict[str, Any]:
         ),
         BYPASSES_METRIC: prometheus_client.Counter(
             BYPASSES_METRIC, "Requests that neither load from nor store to kvfence.", labels
+        ),
+        AUDITS_METRIC: prometheus_client.Counter(
+            AUDITS_METRIC, "Loaded blocks that were chosen for a recomputation.", ("adapter", *_AUDIT_LABELS)
         ),
     }

@@ -5,7 +5,7 @@ import logging
 import operator
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 from typing import Any
@@ -16,10 +16,20 @@ import transformers
 from numpy.typing import NDArray
 
 import kvfence
+from kvfence.adapters.audits import (
+    DEFAULT_FRACTION,
+    FAILED_AUDIT,
+    AuditedBlock,
+    Auditor,
+    Quarantine,
+    check_fraction,
+    log_committed_blocks,
+)
 from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES
 from kvfence.adapters.module_copy import copy_modules
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
+from kvfence.adapters.state_distance import LayerState, compare_layers
 from kvfence.adapters.state_layout import StateLayout
 from kvfence.adapters.status import UNTESTED_RELEASE, WEIGHTS_CHANGED, ExportedStatus
 from kvfence.adapters.thread_activity import ThreadActivity
@@ -64,6 +74,9 @@ class PrefixCache:
     patches code that the model calls, changes a process-wide setting of PyTorch, or uses a custom or
     compiled model.
 
+    `prefill` recomputes the share `audit_fraction` of the restored blocks. After a mismatch it computes the
+    whole prompt, and every later one with the same first block.
+
     On an untested release of transformers, it computes every prompt and stores nothing.
     """
 
@@ -76,10 +89,12 @@ class PrefixCache:
         model_version: str,
         block_tokens: int = 256,
         exclusive_use: bool = False,
+        audit_fraction: float = DEFAULT_FRACTION,
         verified_model_type: str | None = None,
         verified_engine_version: str | None = None,
         fail_on_untested_release: bool = False,
     ) -> None:
+        check_fraction(audit_fraction)
         self._client = client
         self._model = model
         self._status = ExportedStatus("transformers")
@@ -129,6 +144,8 @@ class PrefixCache:
                 "transformers_version": transformers.__version__,
             },
         )
+        self._quarantine = Quarantine()
+        self._auditor = Auditor(self.identity, audit_fraction, self._status, self._quarantine, _logger)
         self._identity_fields = (description, weights_digest)
         self._may_verify_identity = True
         self._is_identity_verified = not _list_threads_during_digest(activity)
@@ -158,10 +175,14 @@ class PrefixCache:
             if self._memory.nbytes < byte_count:
                 self._memory = self._layout.allocate_memory(byte_count)
             cache, restored_blocks = self.restore(restorable_keys, timeout, memory=self._memory)
+            if self._audit_blocks(tokens, keys, cache, restored_blocks):
+                cache, restored_blocks = self._create_cache(), 0
+            if is_quarantined := self._is_quarantined(keys):
+                self._status.record_bypass(FAILED_AUDIT)
             activity = self._observe_threads()
             for start in range(restored_blocks * block_tokens, len(tokens), block_tokens):
                 logits = self._run_model(tokens[start : start + block_tokens], cache)
-            may_store = restored_blocks < len(keys) and self._verify_state(activity)
+            may_store = restored_blocks < len(keys) and self._verify_state(activity) and not is_quarantined
         computed_keys, computed_state = keys[:0], []
         if may_store:
             computed_keys = keys[restored_blocks:].with_state_time(state_time)
@@ -180,7 +201,7 @@ class PrefixCache:
             raise ValueError("keys must come from this object's identity and start at the first block")
         if self._is_disabled:
             return self._create_cache(), 0
-        if not keys or not self._verify_identity():
+        if not keys or self._is_quarantined(keys) or not self._verify_identity():
             self._check_unchanged()
             return self._create_cache(), 0
         if memory is None:
@@ -190,8 +211,7 @@ class PrefixCache:
         # The check and the preparation overlap the transfer.
         with closing(self._client.submit_restore(keys, segments, timeout)) as call:
             self._check_unchanged()
-            cache = copy.copy(self._one_token_cache)
-            cache.layers = [copy.copy(layer) for layer in cache.layers]
+            cache = _copy_cache(self._one_token_cache)
             tensors = self._layout.load_tensors(buffers, len(keys), len(keys)) if self._layout.is_cpu else []
             block_count = call.result().prefix_blocks
         if block_count < len(keys) or not tensors:
@@ -213,7 +233,48 @@ class PrefixCache:
             self._status.record_bypass(NON_FINITE_STATUS)
             return 0
         outcome = self._client.store(keys, self._layout.select_blocks(buffers, len(keys)), timeout)
+        log_committed_blocks(_logger, keys.to_list(), outcome.statuses)
         return sum(status in STORED_STATUSES for status in outcome.statuses)
+
+    def _is_quarantined(self, keys: kvfence.KeyChain) -> bool:
+        return bool(self._quarantine and keys) and keys[:1].to_list()[0] in self._quarantine
+
+    def _audit_blocks(
+        self, tokens: list[int], keys: kvfence.KeyChain, cache: transformers.DynamicCache, block_count: int
+    ) -> bool:
+        """Return whether an audit of one of the `block_count` restored blocks in `cache` has failed."""
+        block_index = self._auditor.choose_block(range(block_count))
+        if block_index is None:
+            return False
+        try:
+            comparison = compare_layers(self._recompute_block(tokens, cache, block_index))
+        except Exception:
+            _logger.exception("kvfence could not audit block %d", block_index)
+            comparison = None
+        if comparison and comparison.excess > 1:
+            # A changed model is no fault of the writer.
+            self._check_unchanged()
+        hashes = keys.to_list()
+        return self._auditor.record_comparison(
+            AuditedBlock(hashes[0], block_index, hashes[block_index]), comparison
+        )
+
+    def _recompute_block(
+        self, tokens: list[int], cache: transformers.DynamicCache, block_index: int
+    ) -> Iterator[LayerState]:
+        """`cache` stays unchanged, because a forward pass replaces the tensors of its copy."""
+        start, end = (each * self.identity.block_tokens for each in (block_index, block_index + 1))
+        prefix = _copy_cache(cache)
+        for layer in prefix.layers:
+            layer.keys, layer.values = layer.keys[:, :, :start], layer.values[:, :, :start]
+        self._run_model(tokens[start:end], prefix)
+        for index, layers in enumerate(zip(cache.layers, prefix.layers, strict=True)):
+            # One tensor for both, as in vLLM's pages, so that the same tolerances apply.
+            states = (
+                torch.cat([tensor[:, :, start:end].flatten() for tensor in (each.keys, each.values)])
+                for each in layers
+            )
+            yield LayerState(f"layer {index}", index == 0, *states)
 
     def _observe_threads(self) -> ThreadActivity | None:
         return None if self._exclusive_use else ThreadActivity()
@@ -293,6 +354,13 @@ def _copy_tokens(tokens: Sequence[int]) -> list[int]:
     if len(values) == 0:
         raise ValueError("tokens is empty")
     return list(map(operator.index, values))
+
+
+def _copy_cache(cache: transformers.DynamicCache) -> transformers.DynamicCache:
+    """The copy shares the tensors."""
+    result = copy.copy(cache)
+    result.layers = [copy.copy(layer) for layer in cache.layers]
+    return result
 
 
 def _list_tensors(cache: transformers.DynamicCache) -> list[torch.Tensor]:

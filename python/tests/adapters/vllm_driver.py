@@ -194,6 +194,8 @@ class _Server:
         return outputs, seconds, results[0].kv_transfer_params, cached_token_counts, distributions
 
     def get_block_counts(self) -> Counter[str]:
+        from prometheus_client import REGISTRY
+
         # The front end reads the engine's statistics only while it waits for an output.
         self.generate([[1]], {}, {"max_tokens": 1})
         metrics = [metric for metric in self.llm.get_metrics() if metric.name.startswith("vllm:")]
@@ -204,6 +206,9 @@ class _Server:
                 if metric.name == "vllm:kvfence_blocks"
             }
         )
+        for each in (sample for family in REGISTRY.collect() for sample in family.samples):
+            if each.name == "kvfence_adapter_audits_total":
+                counts[f"audit_{each.labels['result']}"] = each.value
         counts["preemptions"] = sum(each.value for each in metrics if each.name == "vllm:num_preemptions")
         return counts
 

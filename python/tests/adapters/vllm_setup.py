@@ -94,6 +94,9 @@ def create_transfer(cluster, tenant, route, /, **settings):
     """Return the fields of a `KVTransferConfig`. Long timeouts keep a busy machine from causing a miss."""
     defaults = {"seeds": cluster.seeds, "tenant": tenant, "timeout": 20, "lookup_timeout": 20}
     defaults |= {"thread_count": 1, "block_tokens": BLOCK_TOKENS}
+    if route in (DIRECT, OFFLOADING):
+        # An audit at a random time would change the steps that a test expects.
+        defaults["audit_fraction"] = 0
     if route is OFFLOADING:
         defaults["host_buffer_bytes"] = 8 << 20
     extra_config = {name: value for name, value in (defaults | settings).items() if value is not None}

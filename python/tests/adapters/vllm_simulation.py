@@ -270,7 +270,14 @@ class Engine:
         # A drafter's state also depends on the next tokens.
         return np.array(list(states)[1 + self._lookahead :], np.int64) & FINITE_MASK
 
+    def _add_audit_run(self, request):
+        """The connector adds these requests itself. They have no inputs besides their tokens and salt."""
+        tokens = generate_tokens(request.prompt_token_ids, 17)
+        self._runs[request.request_id] = Run(request, tokens, (None, request.cache_salt))
+
     def _run_forward(self, plan, request_id):
+        if request_id not in self._runs:
+            self._add_audit_run(self.scheduler.requests[request_id])
         run = self._runs[request_id]
         end = run.request.num_computed_tokens
         start = end - plan.num_scheduled_tokens[request_id]

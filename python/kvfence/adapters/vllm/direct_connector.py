@@ -19,11 +19,15 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 import kvfence
+from kvfence.adapters.audits import FRACTION_SETTING
+from kvfence.adapters.common import find_caller_variable
 from kvfence.adapters.vllm.acceptance import DIRECT_COVERAGE, check_configuration
+from kvfence.adapters.vllm.audit_pages import compare_pages
+from kvfence.adapters.vllm.audit_requests import AuditRequests
 from kvfence.adapters.vllm.groups import list_groups
 from kvfence.adapters.vllm.identity import describe_worker, get_model_version
 from kvfence.adapters.vllm.lora_restarts import install_restart_hook
-from kvfence.adapters.vllm.messages import StepPlan, StepReport, WorkerStatus
+from kvfence.adapters.vllm.messages import PagePairs, StepPlan, StepReport, WorkerStatus
 from kvfence.adapters.vllm.metrics import ClientSampler, DirectMetrics, DirectStats
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import (
@@ -59,6 +63,7 @@ class _Handshake(KVConnectorHandshakeMetadata):
 class _PlanMetadata(KVConnectorMetadata):
     plan: StepPlan
     written_page_ids: list[list[int]]
+    audited_pages: PagePairs
 
 
 @dataclass
@@ -86,7 +91,10 @@ class KvfenceConnector(KVConnectorBase_V1):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         self._options = Options.parse(
-            self._kv_transfer_config.kv_connector_extra_config, "force_staging", "staging_bytes"
+            self._kv_transfer_config.kv_connector_extra_config,
+            "force_staging",
+            "staging_bytes",
+            FRACTION_SETTING,
         )
         check_configuration(vllm_config, kv_cache_config, self._options, DIRECT_COVERAGE)
         request_page_zeroing(kv_cache_config)
@@ -101,6 +109,7 @@ class KvfenceConnector(KVConnectorBase_V1):
                 self._client, f"worker-{first_rank + get_tensor_model_parallel_rank()}"
             )
         else:
+            self._engine_scheduler = find_caller_variable("self", "Scheduler")
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
         self._step_result = StepResult()
 
@@ -158,6 +167,9 @@ class KvfenceConnector(KVConnectorBase_V1):
             self._scheduler_guard,
             hash_suffix=_describe_pipeline(identities) if parallel.pipeline_parallel_size > 1 else b"",
         )
+        self._audits = AuditRequests(
+            self._engine_scheduler, identities[0], self._options, self._scheduler_guard, len(ranks)
+        )
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request)
@@ -176,11 +188,19 @@ class KvfenceConnector(KVConnectorBase_V1):
     def build_connector_meta(self, scheduler_output: Any) -> _PlanMetadata:
         page_ids = self._scheduler_guard.list_written_pages(scheduler_output.num_scheduled_tokens)
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
-        return _PlanMetadata(self._planner.take_plan(scheduler_output.num_scheduled_tokens), page_ids)
+        token_counts = scheduler_output.num_scheduled_tokens
+        loaded_blocks = {
+            each: block_indices
+            for each in token_counts
+            if (block_indices := self._planner.list_loaded_blocks(each))
+        }
+        plan = self._planner.take_plan(token_counts)
+        return _PlanMetadata(plan, page_ids, self._audits.plan_step(token_counts, loaded_blocks))
 
     def update_connector_output(self, connector_output: Any) -> None:
         if metadata := connector_output.kv_connector_worker_meta:
             self._planner.apply_report(metadata.report)
+            self._audits.apply_comparisons(metadata.status.comparisons)
 
     def request_finished(self, request: Any, block_ids: list[int]) -> tuple[bool, None]:
         self._planner.finish_request(request)
@@ -266,6 +286,10 @@ class KvfenceConnector(KVConnectorBase_V1):
         page_ids = self._get_connector_metadata().written_page_ids
         if not are_pages_finite(self._vllm_config, self._kv_cache_config, self._kv_caches, page_ids):
             self._worker_guard.record_non_finite_state()
+        if pairs := self._get_connector_metadata().audited_pages:
+            self._worker_guard.record_comparison(
+                compare_pages(self._vllm_config, self._kv_cache_config, self._kv_caches, pairs)
+            )
 
     def get_finished(self, finished_req_ids: set[str]) -> tuple[None, set[str]]:
         """End the step. vLLM calls the hooks that read its result after this one."""

@@ -8,7 +8,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 import kvfence
+from kvfence.adapters.audits import Comparison
 from kvfence.adapters.state_time import PortableTime
+
+PagePairs = list[list[tuple[int, int]]]
+"""For each KV cache group: the ids of each loaded page of an audit and of its recomputation."""
 
 
 class Adapter(NamedTuple):
@@ -73,6 +77,8 @@ class WorkerStatus:
     loaded_adapters: set[Adapter] = field(default_factory=set)
     # The ids whose weights may differ from those of their previous load.
     replaced_adapter_ids: set[int] = field(default_factory=set)
+    # One for each worker that has compared the pages of an audit, or `None` if it could not.
+    comparisons: list[Comparison | None] = field(default_factory=list)
 
     def aggregate(self, other: "WorkerStatus") -> Self:
         """Add another worker's status."""
@@ -81,6 +87,7 @@ class WorkerStatus:
         self.has_non_finite_state |= other.has_non_finite_state
         self.loaded_adapters |= other.loaded_adapters
         self.replaced_adapter_ids |= other.replaced_adapter_ids
+        self.comparisons += other.comparisons
         return self
 
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 from kvfence.adapters.allowlist import SERVE_SETTING
+from kvfence.adapters.audits import DEFAULT_FRACTION, FRACTION_SETTING, check_fraction
 from kvfence.adapters.common import get_flag
 from kvfence.adapters.settings import Settings
 
@@ -30,6 +31,7 @@ class Options:
     max_background_bytes: int
     host_buffer_bytes: int
     staging_bytes: int
+    audit_fraction: float
     # Keeps the cache in use after a reset of vLLM's prefix cache. Off by default because a reset can be
     # the only sign of weights that were written in place. Turn it on for an engine that is reset but never
     # changes its weights, as in a benchmark. See journal/vllm-connector.md.
@@ -55,6 +57,7 @@ class Options:
             max_background_bytes=_get_positive(values, "max_background_bytes", _GIBIBYTE, int),
             host_buffer_bytes=_get_positive(values, "host_buffer_bytes", 8 * _GIBIBYTE, int),
             staging_bytes=_get_positive(values, "staging_bytes", 512 << 20, int),
+            audit_fraction=check_fraction(values.get(FRACTION_SETTING, DEFAULT_FRACTION)),
             constant_weights=get_flag(values, "constant_weights"),
             force_staging=get_flag(values, "force_staging"),
         )

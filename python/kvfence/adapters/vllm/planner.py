@@ -160,6 +160,14 @@ class Planner:
             admission.adapter,
         )
 
+    def list_loaded_blocks(self, request_id: str) -> range:
+        """Return the indices of the loaded blocks, once. Call it before `take_plan` schedules the request."""
+        admission = self._admissions.get(request_id)
+        if not admission or admission.initial_tokens is not None:
+            return range(0)
+        end_tokens = min(admission.load_end_tokens, admission.request.num_computed_tokens)
+        return range(admission.local_tokens // self._block_tokens, end_tokens // self._block_tokens)
+
     def take_plan(self, scheduled_request_ids: Iterable[str]) -> StepPlan:
         """Return the transfers of the step in which `scheduled_request_ids` run."""
         for request_id in scheduled_request_ids:

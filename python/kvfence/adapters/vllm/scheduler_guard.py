@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Container, Mapping
 from typing import Any
 
+from kvfence.adapters.audits import FAILED_AUDIT, Quarantine
 from kvfence.adapters.quantization import HIDDEN_OVERFLOW
 from kvfence.adapters.status import WEIGHTS_CHANGED, AdapterStatus
 from kvfence.adapters.vllm.content import escape_media_names, name_media_by_content
@@ -53,6 +54,9 @@ class SchedulerGuard:
     ) -> None:
         self.status = AdapterStatus(adapter_name)
         self.page_times = PageTimes(cache_manager)
+        self.quarantine = Quarantine()
+        # The index of a request's root in its `block_hashes`. `AuditRequests` sets it.
+        self.root_hash_index = 0
         self._cache_manager = cache_manager
         self._options = options
         self._may_load = may_load
@@ -100,13 +104,21 @@ class SchedulerGuard:
         self._record_adapter_version(request)
         if discard_malformed_options(request):
             bypass_reason = "kv_transfer_params"
-        if bypass_reason := self._check_request(request, bypass_reason):
+        bypass_reason = self._check_request(request, bypass_reason)
+        if not bypass_reason and self._is_quarantined(request):
+            bypass_reason = FAILED_AUDIT
+        if bypass_reason:
             self._start_bypass(request, bypass_reason)
             escape_media_names(request)
             self._discard_position_delta(request)
         if bypass_reason or request.mm_features:
             request.block_hashes.clear()
             request.update_block_hashes()
+
+    def _is_quarantined(self, request: Any) -> bool:
+        if not self.quarantine or len(request.block_hashes) <= self.root_hash_index:
+            return False
+        return request.block_hashes[self.root_hash_index] in self.quarantine
 
     def _record_adapter_version(self, request: Any) -> None:
         # With `load_inplace`, each step reloads the adapter, so requests could restart each other forever.
@@ -165,7 +177,7 @@ class SchedulerGuard:
 
     def is_cacheable(self, request: Any) -> bool:
         """Return whether the hashes of `request` and `find_adapter` determine its state. This can change."""
-        if self.is_bypassing(request):
+        if self.is_bypassing(request) or self._is_quarantined(request):
             return False
         return not request.lora_request or self.find_adapter(request) is not None
 

@@ -30,6 +30,7 @@ from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, Sec
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
 import kvfence
+from kvfence.adapters.audits import log_committed_blocks
 from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES
 from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.announcements import Announcements
@@ -181,6 +182,18 @@ class KvfenceTier(SecondaryTierManager):
             return False
         state.row_wait_start_time = state.row_wait_start_time or now
         return now - state.row_wait_start_time < self._options.get_transfer_timeout(0)
+
+    def list_loaded_blocks(self, request_id: str) -> list[int]:
+        """Return the indices of the blocks that kvfence supplied. Call it before `report_misses`."""
+        state = self._requests.get(request_id)
+        if not state or not state.requested_names:
+            return []
+        group_id = max(
+            self._chunk_tokens, key=lambda each: (self._chunk_tokens[each], not self._window_row_counts[each])
+        )
+        block_count = state.request.num_computed_tokens // self._chunk_tokens[group_id]
+        names = enumerate(self._list_names(state, group_id)[:block_count])
+        return [index for index, name in names if name in state.requested_names and state.presence.get(name)]
 
     def report_misses(self, request_id: str) -> None:
         """Call it for each scheduled request. It reports the needed chunks that no load has requested."""
@@ -407,6 +420,8 @@ class KvfenceTier(SecondaryTierManager):
             statuses.update(zip(call.names, call.list_statuses(), strict=True))
         if job.state_time is not None and OUTDATED_STATUS in statuses.values():
             self._outdated_times.add(job.state_time)
+        if self._options.audit_fraction:
+            log_committed_blocks(_logger, statuses, statuses.values())
         operation = "load" if transfer.is_promotion else "store"
         self._row_counts.update((operation, status) for status in statuses.values())
         successful_names = [name for name, status in statuses.items() if status in _SUCCESS_STATUSES]

@@ -26,13 +26,16 @@ from vllm.distributed.kv_transfer.kv_connector.v1.offloading_connector import Of
 from vllm.v1.kv_offload.cpu.shared_offload_region import SHM_PATH
 
 import kvfence
-from kvfence.adapters.common import compute_digest
+from kvfence.adapters.audits import FRACTION_SETTING
+from kvfence.adapters.common import compute_digest, find_caller_variable
 from kvfence.adapters.vllm.acceptance import OFFLOADING_COVERAGE, check_configuration, get_setting
+from kvfence.adapters.vllm.audit_pages import compare_pages
+from kvfence.adapters.vllm.audit_requests import AuditRequests
 from kvfence.adapters.vllm.buffer_files import BufferFiles
 from kvfence.adapters.vllm.groups import MAMBA, list_groups
 from kvfence.adapters.vllm.identity import describe_worker, get_model_version, merge_values
 from kvfence.adapters.vllm.lora_restarts import install_restart_hook
-from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
+from kvfence.adapters.vllm.messages import Adapter, PagePairs, WorkerStatus
 from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_client_samples
 from kvfence.adapters.vllm.offload_limit import install_limit_filter
 from kvfence.adapters.vllm.options import Options
@@ -68,6 +71,7 @@ class _Plan(OffloadingConnectorMetadata):
     # By request id: the adapter of each load that has one.
     adapters: dict[str, Adapter] = field(default_factory=dict)
     written_page_ids: list[list[int]] = field(default_factory=list)
+    audited_pages: PagePairs = field(default_factory=list)
 
 
 @dataclass
@@ -119,6 +123,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
             self._handshake: _Handshake | None = None
         else:
+            self._engine_scheduler = find_caller_variable("self", "Scheduler")
             install_chunk_filter()
             install_limit_filter()
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
@@ -192,6 +197,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             for each in self.scheduler.config.kv_group_configs
         }
         self._tier.connect(rows, row_times, row_checker, self._scheduler_guard, self._options, windows)
+        self._audits = AuditRequests(
+            self._engine_scheduler, identity, self._options, self._scheduler_guard, len(metadata)
+        )
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request)
@@ -244,11 +252,15 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         for request_id in (*scheduler_output.finished_req_ids, *scheduler_output.num_scheduled_tokens):
             self._reservations.release_rows(request_id)
         self._reservations.finish_step()
+        loaded_blocks = {}
         for request_id in scheduler_output.num_scheduled_tokens:
+            if block_indices := self._tier.list_loaded_blocks(request_id):
+                loaded_blocks[request_id] = block_indices
             self._tier.report_misses(request_id)
         adapters, self._load_adapters = self._load_adapters, {}
         fields = vars(super().build_connector_meta(scheduler_output))
-        return _Plan(**fields, adapters=adapters, written_page_ids=page_ids)
+        pairs = self._audits.plan_step(scheduler_output.num_scheduled_tokens, loaded_blocks)
+        return _Plan(**fields, adapters=adapters, written_page_ids=page_ids, audited_pages=pairs)
 
     def update_connector_output(self, connector_output: Any) -> None:
         self._failed_request_ids.update(
@@ -256,6 +268,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         )
         if report := connector_output.kv_connector_worker_meta:
             self._scheduler_guard.apply_status(report.status)
+            self._audits.apply_comparisons(report.status.comparisons)
             connector_output = copy.copy(connector_output)
             connector_output.kv_connector_worker_meta = report.copies
         super().update_connector_output(connector_output)
@@ -294,6 +307,10 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         page_ids = self._get_connector_metadata().written_page_ids
         if not are_pages_finite(self._vllm_config, self._kv_cache_config, self._kv_caches, page_ids):
             self._worker_guard.record_non_finite_state()
+        if pairs := self._get_connector_metadata().audited_pages:
+            self._worker_guard.record_comparison(
+                compare_pages(self._vllm_config, self._kv_cache_config, self._kv_caches, pairs)
+            )
         super().wait_for_save()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
@@ -310,7 +327,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
 
 
 def _parse_options(config: Any) -> Options:
-    return Options.parse(config.kv_transfer_config.kv_connector_extra_config, "host_buffer_bytes")
+    return Options.parse(
+        config.kv_transfer_config.kv_connector_extra_config, "host_buffer_bytes", FRACTION_SETTING
+    )
 
 
 def choose_pages_per_chunk(config: Any, kv_cache_config: Any, options: Options) -> int:

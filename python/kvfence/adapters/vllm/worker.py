@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 import kvfence
+from kvfence.adapters.audits import log_committed_blocks
 from kvfence.adapters.common import NON_FINITE_STATUS
 from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, WorkerStatus
@@ -54,7 +55,7 @@ class Worker:
         self._options = options
         self._loads: dict[str, tuple[Transfer, PendingTransfer]] = {}
         self._queued_stores: dict[int, Transfer] = {}
-        self._stores: dict[int, PendingTransfer] = {}
+        self._stores: dict[int, tuple[Transfer, PendingTransfer]] = {}
 
     def start_plan(self, plan: StepPlan) -> None:
         """Start the loads of `plan` and queue its stores."""
@@ -66,7 +67,7 @@ class Worker:
         for store_id, transfer in plan.stores.items():
             if store_id in plan.non_finite_store_ids:
                 block_count = len(transfer.hashes) - transfer.first_block
-                self._stores[store_id] = FailedTransfer(block_count, NON_FINITE_STATUS)
+                self._stores[store_id] = transfer, FailedTransfer(block_count, NON_FINITE_STATUS)
             else:
                 self._queued_stores[store_id] = transfer
 
@@ -80,23 +81,24 @@ class Worker:
         # No store starts in a step that reports a failed load. Its pages stay pinned until it does.
         if not result.report.failed_loads:
             for store_id, transfer in self._queued_stores.items():
-                self._stores[store_id] = self._start_transfer(
-                    self._pages.start_store, transfer, self._guard.may_store
-                )
+                pending = self._start_transfer(self._pages.start_store, transfer, self._guard.may_store)
+                self._stores[store_id] = transfer, pending
             self._queued_stores.clear()
-        for store_id, pending in list(self._stores.items()):
+        for store_id, (transfer, pending) in list(self._stores.items()):
             if pending.done():
                 del self._stores[store_id]
                 result.report.ended_stores[store_id] = 1
                 statuses = pending.wait_for_statuses()
                 result.block_counts.update(f"store_{status}" for status in statuses)
+                if self._options.audit_fraction:
+                    log_committed_blocks(_logger, transfer.hashes[transfer.first_block :], statuses)
                 if OUTDATED_STATUS in statuses:
                     result.report.outdated_store_ids.add(store_id)
         return result
 
     def wait_for_transfers(self) -> None:
         """Wait until every started transfer has ended or timed out."""
-        for pending in [*self._stores.values(), *(pending for _, pending in self._loads.values())]:
+        for _, pending in [*self._stores.values(), *self._loads.values()]:
             pending.wait_for_statuses()
 
     def close(self) -> None:

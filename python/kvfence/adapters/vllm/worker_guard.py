@@ -11,6 +11,7 @@ from vllm.lora.model_manager import LoRAModelManager
 from vllm.model_executor.model_loader.utils import get_model_cls
 
 from kvfence.adapters.allowlist import RefusalError, handle_refusal
+from kvfence.adapters.audits import Comparison
 from kvfence.adapters.common import CallCounter
 from kvfence.adapters.status import REFUSED_CONFIGURATION
 from kvfence.adapters.vllm.acceptance import check_loaded_model
@@ -83,6 +84,10 @@ class WorkerGuard:
     def record_non_finite_state(self) -> None:
         """Report with the next status that a forward pass wrote NaN or infinity."""
         self._unreported_status.has_non_finite_state = True
+
+    def record_comparison(self, comparison: Comparison | None) -> None:
+        """Report the result of an audit with the next status."""
+        self._unreported_status.comparisons.append(comparison)
 
     def take_status(self) -> WorkerStatus:
         """Return the status, with the adapters that were loaded since the last call."""

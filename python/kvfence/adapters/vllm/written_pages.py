@@ -5,7 +5,7 @@ but wrong. The only trace can be in a page that no store reads. See `kvfence.ada
 """
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -31,7 +31,9 @@ def are_pages_finite(
             if group.kind != MAMBA and tensors and ids:
                 # `check_configuration` refuses a model that has both FP8 and other layers.
                 dtype = getattr(torch, get_attention_dtype(config, group.specs[:1]))
-                flags += _check_tensors(tensors, dtype, group.page_tokens, ids)
+                flags += [
+                    each.isfinite().all() for each in read_pages(tensors, dtype, group.page_tokens, ids)
+                ]
         return not flags or bool(torch.stack(flags).all())
     except Exception:
         # An exception would end the engine and all its requests.
@@ -41,9 +43,8 @@ def are_pages_finite(
         return False
 
 
-def _check_tensors(tensors: list[Any], dtype: Any, page_tokens: int, page_ids: Sequence[int]) -> list[Any]:
-    """Return a flag on the device for each tensor. Its shape is `[kernel page, head, token, item]`."""
-    flags = []
+def read_pages(tensors: list[Any], dtype: Any, page_tokens: int, page_ids: Sequence[int]) -> Iterator[Any]:
+    """Yield a copy of the pages of each tensor. Its shape is `[kernel page, head, token, item]`."""
     indices: dict[int, Any] = {}
     for tensor in tensors:
         split_count = page_tokens // tensor.shape[2]
@@ -52,8 +53,6 @@ def _check_tensors(tensors: list[Any], dtype: Any, page_tokens: int, page_ids: S
             indices[split_count] = torch.tensor(rows, device=tensor.device)
         if tensor.element_size() == 1:
             # PyTorch has few operators for FP8.
-            state = tensor.view(torch.uint8)[indices[split_count]].view(dtype).to(torch.bfloat16)
+            yield tensor.view(torch.uint8)[indices[split_count]].view(dtype).to(torch.bfloat16)
         else:
-            state = tensor[indices[split_count]]
-        flags.append(state.isfinite().all())
-    return flags
+            yield tensor[indices[split_count]]
