@@ -225,6 +225,30 @@ groups:
         annotations:
           summary: "Connections fail with {{ $labels.reason }}."
 
+  - name: kvfence-disks
+    rules:
+      # A failed drive is tried again after 30 s, so it is not unhealthy in every scrape.
+      - alert: KvfenceDriveOutOfUse
+        expr: min_over_time(kvfence_disk_drive_healthy[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Drive {{ $labels.drive }} of {{ $labels.instance }} fails or stalls."
+
+      - alert: KvfenceDiskBehind
+        expr: rate(kvfence_disk_dropped_blocks_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Blocks leave the memory of {{ $labels.instance }} before its drives have written them."
+
+      - alert: KvfenceDiskWriteLimitReached
+        expr: max by (job, instance) (max_over_time(kvfence_tenant_disk_restriction[5m])) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} leaves blocks off its drives, to stay within its write limit."
+
   # These rules need the engines' own /metrics; see prometheus.yml.
   - name: kvfence-engines
     rules:
@@ -234,6 +258,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.adapter }} adapter of {{ $labels.instance }} has turned itself off: {{ $labels.reason }}."
+
+      # It lasts until the engine restarts, because that engine's own cache can hold the wrong state.
+      - alert: KvfenceAuditFailed
+        expr: sum by (job, tenant, model_version) (kvfence_adapter_audits_total{result="failed"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            An engine loaded wrong state. Stop its writer, and run:
+            kvfence purge --tenant {{ $labels.tenant | reReplaceAll "'" `'"'"'` | printf "'%s'" }}
+            --model-version {{ $labels.model_version | reReplaceAll "'" `'"'"'` | printf "'%s'" }}
 
       # A client that never reached the cluster is invisible to the nodes.
       - alert: KvfenceClientFailing

@@ -310,3 +310,52 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: kvfence, instance: a}
             exp_annotations: {summary: "a is in the ring, but clients use only the other nodes."}
+
+  - name: KvfenceAuditFailed
+    interval: 1m
+    input_series:
+      # The series begins with the first failure, and ends with a restart of the engine.
+      - {series: 'kvfence_adapter_audits_total{job="engines", instance="a", tenant="acme", model_version="it''s v1", result="failed"}', values: _x5 1x60 stale}
+      - {series: 'kvfence_adapter_audits_total{job="engines", instance="a", tenant="acme", model_version="v2", result="passed"}', values: 0+9x70}
+      - {series: 'kvfence_adapter_audits_total{job="engines", instance="a", tenant="acme", model_version="v2", result="skipped"}', values: 0+9x70}
+    alert_rule_test:
+      - {alertname: KvfenceAuditFailed, eval_time: 4m, exp_alerts: []}
+      - alertname: KvfenceAuditFailed
+        eval_time: 5m
+        exp_alerts: &audit_alerts
+          - exp_labels: {severity: critical, job: engines, tenant: acme, model_version: it's v1}
+            exp_annotations:
+              summary: >-
+                An engine loaded wrong state. Stop its writer, and run:
+                kvfence purge --tenant 'acme' --model-version 'it'"'"'s v1'
+      - {alertname: KvfenceAuditFailed, eval_time: 60m, exp_alerts: *audit_alerts}
+      - {alertname: KvfenceAuditFailed, eval_time: 68m, exp_alerts: []}
+
+  - name: Disk alerts
+    interval: 1m
+    input_series:
+      # Each condition lasts on a, and is brief on b.
+      - {series: 'kvfence_disk_drive_healthy{job="kvfence", instance="a", drive="0"}', values: 1x30}
+      - {series: 'kvfence_disk_drive_healthy{job="kvfence", instance="a", drive="1"}', values: 0x3 1 0x3 1 0x3 1 0x15}
+      - {series: 'kvfence_disk_drive_healthy{job="kvfence", instance="b", drive="0"}', values: 1x8 0 1x20}
+      - {series: 'kvfence_disk_dropped_blocks_total{job="kvfence", instance="a"}', values: 0+10x30}
+      - {series: 'kvfence_disk_dropped_blocks_total{job="kvfence", instance="b"}', values: 0x14 9000x15}
+      - {series: 'kvfence_tenant_disk_restriction{job="kvfence", instance="a", tenant="acme"}', values: 1x9 0 2x20}
+      - {series: 'kvfence_tenant_disk_restriction{job="kvfence", instance="b", tenant="acme"}', values: 0x14 1x9 0x5}
+    alert_rule_test:
+      - {alertname: KvfenceDriveOutOfUse, eval_time: 9m, exp_alerts: []}
+      - alertname: KvfenceDriveOutOfUse
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a, drive: "1"}
+            exp_annotations: {summary: Drive 1 of a fails or stalls.}
+      - alertname: KvfenceDiskBehind
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a}
+            exp_annotations: {summary: Blocks leave the memory of a before its drives have written them.}
+      - alertname: KvfenceDiskWriteLimitReached
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a}
+            exp_annotations: {summary: "a leaves blocks off its drives, to stay within its write limit."}

@@ -1,5 +1,6 @@
 //! Each alert of `deploy/prometheus`, against the fault that it is for.
 
+mod disks;
 mod evaluation;
 mod rings;
 
@@ -115,7 +116,11 @@ fn every_alert_has_a_test_and_a_runbook_entry() {
     let names: Vec<_> = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
     assert!(names.len() > 10);
     for name in names {
-        let tests = concat!(include_str!("alerts.rs"), include_str!("alerts/rings.rs"));
+        let tests = concat!(
+            include_str!("alerts.rs"),
+            include_str!("alerts/disks.rs"),
+            include_str!("alerts/rings.rs")
+        );
         assert!(tests.contains(&format!("\"{name}\"")), "{name} has no test");
         assert!(include_str!("../../../../docs/operations.md").contains(&format!("| `{name}`")), "{name}");
     }
@@ -242,6 +247,17 @@ fn adapter_that_turns_itself_off() {
     expect_alerts(
         [Metrics::new(), Metrics::new(), parse_metrics(text, "engines", 0)],
         &["KvfenceAdapterDisabled"],
+    );
+}
+
+/// `python/tests/adapters` checks that the adapters export this series.
+#[test]
+fn audit_that_fails() {
+    let text =
+        r#"kvfence_adapter_audits_total{adapter="vllm",tenant="a",model_version="m",result="failed"} 1"#;
+    expect_alerts(
+        [Metrics::new(), Metrics::new(), parse_metrics(text, "engines", 0)],
+        &["KvfenceAuditFailed"],
     );
 }
 

@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::process::Command;
 use std::time::Duration;
 
-use kvfence_local::{Process, fetch_page};
+use kvfence_local::{ClusterConfig, LocalCluster, Process, fetch_page};
 use serde_json::{Value, json};
 
-use crate::support::{expect_success, run_under_load, start_cluster_with_flags, wait_until, write_file};
+use crate::support::{create_cluster_config, expect_success, run_under_load, wait_until, write_file};
 
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
@@ -51,10 +51,11 @@ fn alert_rules_pass_their_tests() {
 
 #[test]
 fn every_dashboard_query_and_alert_selector_has_data_under_load() {
-    let (cluster, directory) = (
-        start_cluster_with_flags(3, "--link-rate=100Gbit/s --default-tenant-quota=64MiB"),
-        tempfile::tempdir().unwrap(),
-    );
+    // `/tmp` may lack `O_DIRECT`.
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let config = create_cluster_config(3, "--link-rate=100Gbit/s --default-tenant-quota=64MiB");
+    let disk = Some((directory.path().into(), 128 << 20));
+    let cluster = LocalCluster::start(ClusterConfig { disk, ..config }).unwrap();
     let targets: Vec<_> = cluster.nodes.iter().map(|node| &node.admin_address).collect();
     let config = json!({
         "global": {"scrape_interval": "1s"},
