@@ -111,9 +111,11 @@ def compute_wrong_state(fault):
 
 
 @pytest.mark.parametrize("fault", ["weights", "positions", "layers"])
-def test_failed_audit_computes_the_prompt_and_ends_its_hits(client, tenant, caplog, fault):
+@pytest.mark.parametrize("block_index", [0, 3])
+def test_failed_audit_computes_the_prompt_and_ends_its_hits(client, tenant, caplog, fault, block_index):
     caplog.set_level(logging.INFO, "kvfence.adapters")
     writer, reader = (create_cache(client, tenant, create_model(**FIELDS), audit_fraction=1) for _ in "ab")
+    reader._auditor._random.choice = lambda indices: indices[block_index]
     cold = writer.prefill(TOKENS)
     cold._computed[1][:] = writer._layout.copy_tokens(compute_wrong_state(fault), slice(64))
     assert writer.store(cold) == 4

@@ -4,13 +4,16 @@ import logging
 import random
 import re
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 import vllm_setup as setup
+from test_vllm_lora_restarts import remove_adapter_hooks  # noqa: F401
 from test_vllm_scheduler import CASES, create_config, model_directory  # noqa: F401
 from vllm_setup import BLOCK_TOKENS, OFFLOADING, PAGE_TOKENS, ROUTES
 from vllm_simulation import Engine, create_prompt, run_random_workload
 
+from kvfence.adapters import audits
 from kvfence.adapters.status import AUDITS_METRIC, BYPASSES_METRIC
 from kvfence.adapters.vllm import audit_pages
 
@@ -41,6 +44,13 @@ def plant_fault(engine, fault):
         engine._compute_states = compute_wrong_states
 
 
+@pytest.fixture(params=[0, -1], ids=["first_block", "last_block"])
+def choose_block(request, monkeypatch):
+    """Only the first block is recomputed without wrong predecessors."""
+    generator = SimpleNamespace(random=lambda: 0.5, choice=lambda indices: indices[request.param])
+    monkeypatch.setattr(audits, "random", SimpleNamespace(Random=lambda: generator))
+
+
 @pytest.fixture
 def messages():
     messages, logger = [], logging.getLogger("vllm.kvfence")
@@ -69,7 +79,7 @@ def test_audit_recomputes_one_block_and_leaves_the_hit(create_config, route):
 
 @pytest.mark.parametrize("fault", ["weights", "positions", *(["layer"] if setup.HAS_OFFLOADING else [])])
 @pytest.mark.parametrize("route", ROUTES)
-def test_failed_audit_ends_the_use_of_the_prefix(create_config, tenant, messages, route, fault):
+def test_failed_audit_ends_the_use_of_the_prefix(create_config, tenant, messages, choose_block, route, fault):
     stages = [["full", "full"]] if setup.HAS_OFFLOADING else [["full"]]
     config, other_prompt = create_config(route, ALWAYS), create_prompt(2, HIT_TOKENS + 1)
     with Engine(config, stages) as writer, Engine(config, stages) as reader:
@@ -94,7 +104,7 @@ def test_failed_audit_ends_the_use_of_the_prefix(create_config, tenant, messages
 
 @setup.requires_offloading
 @pytest.mark.parametrize("route", ROUTES)
-def test_fault_of_one_worker_fails_the_audit(create_config, route):
+def test_fault_of_one_worker_fails_the_audit(create_config, choose_block, route):
     config, stages = create_config(route, ALWAYS, pipeline_parallel_size=2), [["full"], ["full"]]
     with Engine(config, stages) as writer, Engine(config, stages) as reader:
         plant_fault(writer, "positions")

@@ -12,7 +12,7 @@ from vllm_simulation import Engine, create_prompt
 import torch
 
 from kvfence.adapters.vllm.state_dtypes import RowChecker, RowRange, get_attention_dtype
-from kvfence.adapters.vllm.written_pages import _check_tensors
+from kvfence.adapters.vllm.written_pages import read_pages
 
 # ruff: noqa: F811
 
@@ -136,8 +136,8 @@ def test_written_pages_are_not_checked_without_a_quantizer(create_config, route)
 def test_page_check_reads_each_kernel_page_of_a_page(dtype, nan):
     tensor = torch.ones(8, 2, 16, 4, dtype=dtype)
     tensor[5, 1, 15, 3] = nan
-    flags = [_check_tensors([tensor], torch.float8_e4m3fn, 32, [page_id])[0] for page_id in range(4)]
-    assert flags == [True, True, False, True]
+    pages = [next(read_pages([tensor], torch.float8_e4m3fn, 32, [page_id])) for page_id in range(4)]
+    assert [each.isfinite().all() for each in pages] == [True, True, False, True]
 
 
 def test_row_check_uses_the_dtype_of_each_range_and_skips_padding():

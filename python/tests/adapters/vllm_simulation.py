@@ -38,6 +38,8 @@ from kvfence.adapters.vllm.groups import list_groups
 # Correct and wrong states are finite in every dtype, so that the connectors would store both.
 WRONG_STATE = 1
 FINITE_MASK = 0x3F3F_3F3F_3F3F_3F3F
+# An audit ignores values far below the mean, so all are between 1/128 and 1, as bfloat16.
+EXPONENT_BITS = 0x3C00_3C00_3C00_3C00
 
 
 def create_prompt(seed, token_count):
@@ -268,7 +270,7 @@ class Engine:
         seed = zlib.crc32(repr((self.weights, layer_name, run.content)).encode())
         states = itertools.accumulate(run.tokens, lambda state, token: hash((state, token)), initial=seed)
         # A drafter's state also depends on the next tokens.
-        return np.array(list(states)[1 + self._lookahead :], np.int64) & FINITE_MASK
+        return np.array(list(states)[1 + self._lookahead :], np.int64) & FINITE_MASK | EXPONENT_BITS
 
     def _add_audit_run(self, request):
         """The connector adds these requests itself. They have no inputs besides their tokens and salt."""
