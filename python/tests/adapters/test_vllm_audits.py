@@ -126,12 +126,20 @@ def test_honest_audits_pass_under_preemptions(create_config, route, stages, over
     prompts = [create_prompt(seed, 200) for seed in range(4)]
     for _ in range(3):
         with Engine(config, stages, 48 * len(stages[0]), overlap=overlap) as engine:
+            # After the first round, this is an audit that no preemption disturbs.
+            engine.run_prompt(PROMPT)
             run_random_workload(engine, prompts, generator)
             engine.run_prompt([3, 4])
             assert engine.scheduler.kv_cache_manager.usage == 0
             results.update(get_results(engine))
     assert not results["failed"]
-    assert results["skipped"] if "mamba" in stages[0] else results["passed"]
+    if "mamba" in stages[0]:
+        assert set(results) == {"skipped"}
+    elif route is OFFLOADING and stages == [["window"]]:
+        # The tier loads only the last window, without the one that precedes its blocks.
+        assert results["skipped"]
+    else:
+        assert results["passed"]
 
 
 @pytest.mark.parametrize("route", ROUTES)
