@@ -17,6 +17,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Handover](handover.md) | How does a node know that a move has ended? |
 | [Disk log](disk-log.md) | How does a disk tier keep erasure and purge, and what should it copy and refuse? |
 | [Disk in the node](disk-in-the-node.md) | How does a node use its disk tier? |
+| [Disk restart](disk-restart.md) | When may a new epoch serve the disk of an old one? |
 | [Quota at the first byte](quota-at-first-byte.md) | When does a block count towards a quota, and how does a long store keep its leading blocks? |
 | [Quota and unfinished writes](quota-and-unfinished-writes.md) | Why is a write refused while unfinished writes fill the quota? |
 | [Version ambiguity](version-ambiguity.md) | Can eviction tell a replaced model version from an idle one? |
@@ -91,6 +92,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Recommended connector](vllm-recommended-connector.md) | Which vLLM connector is recommended? |
 | [Routers](vllm-routers.md) | What do vLLM's connectors tell routers and the hit rate? |
 | [Model families](model-families.md) | How is a model family shown to be exact? |
+| [SGLang releases and families](sglang-releases-and-families.md) | Which releases, families and features does the SGLang back end accept? |
+| [Audit tolerance](audit-tolerance.md) | How does an engine audit a hit, and with which tolerance? |
 | [Checking an engine](check-engine.md) | How can a user tell from the outside that an engine's hits are right? |
 
 ## Checks and reviews
