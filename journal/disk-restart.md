@@ -29,7 +29,13 @@ That corrects the ages after a freeze of the machine, which formerly did not mat
 It finds no purged hit in 2.4 million states with one restore or wipe, or in 8.3 million with two. Each of nine omitted conditions gives a counterexample of 8 to 13 steps. It assumes the purge guarantee of
 `membership_model`, and has no ages; the simulation checks those. The first version kept the records of ended epochs, and did not finish in 3 minutes.
 
+## Absence
+
+With 16 GiB and 935,000 entries on 5 cores of a loaded machine, blocks were misses for 4.8 to 5.1 s: 1.4 s from the lease's end to the exit, 0.2 s to the join, and 3.3 to 3.6 s for the release and the import beside the prefault.
+The first measurement saw no absence at all, because the drain moved exactly the blocks that it sampled.
+
 ## What stays open
 
+- The goal of 15 s with 64 GiB and 4 million entries is not measured, and scaling the figure above leaves no margin. The import has one thread, and competes with the prefault for cores.
 - A node that has imported its disk is `Standby` for a moment, and so offers its blocks to their current targets until it is `Transit`. That keeps the location invariant without a special case, and costs a few duplicates.
 - A single node, or a restart of all nodes, starts empty. No process could tell it from a run with an undone purge.
