@@ -190,3 +190,32 @@ impl LinkMonitor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK_RATE: u64 = 50_000_000;
+
+    /// Sends one get of 100 kB at ten times [`LINK_RATE`], as a traffic shaper allows on an idle link.
+    fn send_burst(monitor: &mut LinkMonitor) {
+        let (mut episode, latency) = (Episode::new(Timestamp::ZERO), Duration::from_micros(200));
+        let acknowledgement = Acknowledgement { byte_count: 100_000, latency, age: Some(latency) };
+        monitor.record_acknowledgement(acknowledgement, &mut episode, Timestamp::ZERO + latency);
+        monitor.finish_episode(episode, Timestamp::ZERO + latency);
+    }
+
+    #[test]
+    fn burst_makes_only_a_much_slower_link_look_slow() {
+        let mut monitor = LinkMonitor::default();
+        send_burst(&mut monitor);
+        assert!((LINK_RATE / 2..=LINK_RATE).contains(&monitor.compute_recent_rate()));
+    }
+
+    #[test]
+    fn burst_raises_no_limit() {
+        let mut monitor = LinkMonitor { limit: Some(LINK_RATE / 10), ..LinkMonitor::default() };
+        send_burst(&mut monitor);
+        assert_eq!(monitor.limit(), Some(LINK_RATE / 10));
+    }
+}
