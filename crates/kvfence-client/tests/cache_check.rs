@@ -92,13 +92,13 @@ fn block_goes_to_the_next_candidate_if_its_node_fails_during_the_check() {
 fn cancelled_get_behind_a_hole_does_not_delay_the_miss_of_an_earlier_block() {
     for is_hole_admitted in [false, true] {
         let (mut state, now) = (create_state_with_ring(1), START + Duration::from_millis(100));
-        let identity = Identity::builder("acme", "m", "l").block_tokens(1).block_bytes(16 << 20);
+        // A new client's window covers all three blocks, and each is large enough for a get of its own.
+        let identity = Identity::builder("acme", "m", "l").block_tokens(1).block_bytes(1 << 20);
         let request = CallRequest {
             operation: Operation::Restore,
             keys: identity.build().unwrap().derive_keys(&[0, 1, 2]).unwrap(),
             started_at: now,
-            // A new client's window covers all three blocks only within a long timeout.
-            timeout: Duration::from_secs(60),
+            timeout: Duration::from_secs(1),
             allow_holes: false,
             lookup_mode: Default::default(),
         };

@@ -325,17 +325,56 @@ fn ended_store_leaves_the_queues_of_all_nodes_and_other_stores_stay() {
     assert_eq!(list_reserves(&ids[1..], &second), (Vec::new(), true));
 }
 
-/// Stores one run of 2 MiB blocks, and answers its first reserve with `outcome`. Returns the reserves that follow
+/// Returns the reply that gives each key of `batch` the same `outcome`.
+fn create_reserved(batch: &Batch, outcome: ReserveOutcome) -> Reply {
+    Reply::Reserved {
+        grant: LeaseGrant { epoch: batch.epoch, remaining: Duration::from_secs(1), checked_at: NOW },
+        accepted_count: batch.keys.len() as u32,
+        outcomes: vec![outcome; batch.keys.len()],
+        last_purge: LastPurge { age: Duration::from_secs(1), completion: None },
+        has_max_age: false,
+    }
+}
+
+#[test]
+fn stores_that_wait_for_one_connection_go_by_their_deadlines_and_an_ended_one_leaves() {
+    let mut state = create_state_with_connections(Some(1));
+    let identity = Identity::builder("acme", "m", "l").block_bytes(4 << 20).build().unwrap();
+    let (keys, ring_version) = (identity.derive_keys(&[1; 256]).unwrap(), state.get_ring().version);
+    // The window admits each at once, because its deadline is the earliest. One block fills the reservation limit.
+    let ids = [1500, 1200, 900, 600].map(Duration::from_millis).map(|timeout| {
+        let request =
+            CallRequest { operation: Operation::Store, keys: keys.clone(), timeout, ..create_lookup(0) };
+        state.handle_call(NOW, request)
+    });
+    state.handle_call_end(NOW, ids[3], Reason::Cancelled);
+    let mut timeouts = Vec::new();
+    while let Some(action) = state.poll_action() {
+        match action {
+            Action::Connect { connection, .. } => state.handle_connected(NOW, connection),
+            Action::Send {
+                connection,
+                request_id,
+                request: Request::Reserve(ReserveRequest { batch, .. }),
+            } => {
+                timeouts.push(batch.timeout.as_millis());
+                let reply = create_reserved(&batch, ReserveOutcome::AlreadyPresent);
+                state.handle_response(NOW, connection, request_id, Response { ring_version, reply });
+            }
+            _ => {}
+        }
+    }
+    assert_eq!((timeouts, state.is_drained()), (vec![1500, 900, 1200], true));
+}
+
+/// Stores one run of 1 MiB blocks, and answers its first reserve with `outcome`. Returns the reserves that follow
 /// without another reply: whether each is unsplit, and its context count.
 fn list_reserves_after(outcome: ReserveOutcome) -> Vec<(bool, u32)> {
     let mut state = create_state_with_connections(Some(4));
-    let identity = Identity::builder("acme", "m", "l").block_bytes(2 << 20).build().unwrap();
+    let identity = Identity::builder("acme", "m", "l").block_bytes(1 << 20).build().unwrap();
     let keys = identity.derive_keys(&Vec::from_iter(0..4 * 256)).unwrap();
     let (first_key, ring_version) = (keys.keys()[0], state.get_ring().version);
-    state.handle_call(
-        NOW,
-        CallRequest { operation: Operation::Store, keys, timeout: LONG_TIMEOUT, ..create_lookup(0) },
-    );
+    state.handle_call(NOW, CallRequest { operation: Operation::Store, keys, ..create_lookup(0) });
     let (mut reserves, mut outcome) = (Vec::new(), Some(outcome));
     while let Some(action) = state.poll_action() {
         match action {
@@ -349,17 +388,7 @@ fn list_reserves_after(outcome: ReserveOutcome) -> Vec<(bool, u32)> {
                     reserves.push((!may_split, batch.context_count));
                     continue;
                 };
-                let reply = Reply::Reserved {
-                    grant: LeaseGrant {
-                        epoch: batch.epoch,
-                        remaining: Duration::from_secs(1),
-                        checked_at: NOW,
-                    },
-                    accepted_count: batch.keys.len() as u32,
-                    outcomes: vec![outcome; batch.keys.len()],
-                    last_purge: LastPurge { age: Duration::from_secs(1), completion: None },
-                    has_max_age: false,
-                };
+                let reply = create_reserved(&batch, outcome);
                 state.handle_response(NOW, connection, request_id, Response { ring_version, reply });
             }
             _ => {}

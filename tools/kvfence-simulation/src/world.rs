@@ -127,6 +127,20 @@ impl World {
         client.run_actions(&mut self.context);
     }
 
+    /// Starts one call on each client of a group, for the chain with its index.
+    pub fn start_call_on_each_client(
+        &mut self,
+        group_index: usize,
+        operation: Operation,
+        chains: &[KeyChain],
+    ) {
+        let clients = self.clients.iter_mut().filter(|client| client.group_index == group_index);
+        for (client, keys) in clients.zip(chains) {
+            client.start_call(operation, keys.clone(), false, &mut self.context);
+            client.run_actions(&mut self.context);
+        }
+    }
+
     /// Like [`Self::start_call`], but with `timeout` and `allow_holes`.
     pub fn start_call_with(
         &mut self,

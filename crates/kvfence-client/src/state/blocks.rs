@@ -12,7 +12,7 @@ use kvfence_core::time::Timestamp;
 
 use super::action::{CallId, CallRequest, NodeId};
 use super::ring::View;
-use super::window::{Demand, Transfer};
+use super::window::{Demand, NodeRoom, Transfer, Window};
 use crate::outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Status};
 
 /// A request is repeated at most this often after its connection or its node was lost.
@@ -301,6 +301,28 @@ impl Blocks {
     /// See [`Demand::node_delay`].
     pub(super) fn record_node_delay(&mut self, delay: Duration) {
         self.node_delay = self.node_delay.max(delay);
+    }
+
+    /// See [`Window::compute_node_limit`]. Blocks that needed no transfer raise it, because they measure no rate.
+    pub(super) fn compute_node_limit(&self, window: &Window) -> usize {
+        window.compute_node_limit(self.block_bytes(), self.node_delay).max(self.skipped_count)
+    }
+
+    /// Returns what the call may ask of each node beside the blocks that `is_requested` selects by index.
+    pub(super) fn compute_node_room(
+        &mut self,
+        window: &Window,
+        is_requested: impl Fn(usize) -> bool,
+    ) -> NodeRoom {
+        let mut room = NodeRoom::new(self.compute_node_limit(window));
+        // The gets behind a hole may have been cancelled.
+        let indexes = self.count_settled_blocks()..self.frontier.min(self.needed_count);
+        if self.in_flight_count > room.limit() {
+            indexes
+                .filter(|&index| is_requested(index))
+                .for_each(|index| room.add_block(self.get_node(index)));
+        }
+        room
     }
 
     fn find_frontier_limit(&mut self) -> usize {

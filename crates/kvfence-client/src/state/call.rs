@@ -83,6 +83,7 @@ impl Call {
     /// Cancels what the call has begun, and returns the outcome in which its unsettled blocks have `reason`.
     pub(super) fn finish(mut self, reason: Reason, context: &mut Context) -> Outcome {
         let (id, now) = (self.blocks().call(), context.now);
+        context.remove_upload_waiters(id);
         if let Some(window) = context.find_window(self.blocks().request().operation) {
             window.remove_call(id, now);
         }

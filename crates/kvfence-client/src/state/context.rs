@@ -13,7 +13,7 @@ use super::health::{CircuitBreaker, Health};
 use super::pool::{ConnectionPool, Pending};
 use super::ring::{Discovery, RingHistory, View};
 use super::timers::Timers;
-use super::window::Window;
+use super::window::{Rank, Window};
 use crate::outcome::{Operation, Reason};
 
 /// A call and the index of one of its runs.
@@ -69,7 +69,8 @@ pub(super) struct Context {
     /// The runs that continue when the ring changes, or its refresh ends.
     pub(super) ring_waiters: BTreeSet<RunId>,
     /// The stores' runs that are before their frontiers, and wait for a node's reserved memory to be committed.
-    pub(super) upload_waiters: BTreeMap<NodeId, BTreeSet<RunId>>,
+    /// Each is named by its call's rank in the window and its index, so that a node keeps the window's order.
+    pub(super) upload_waiters: BTreeMap<NodeId, BTreeSet<(Rank, usize)>>,
     pub(super) actions: VecDeque<Action>,
 }
 
@@ -113,6 +114,15 @@ impl Context {
         } else {
             wait
         }
+    }
+
+    /// Removes the store's runs from the queues of all nodes. Its window must still have it.
+    pub(super) fn remove_upload_waiters(&mut self, call: CallId) {
+        let Some(rank) = self.upload_window.find_rank(call) else { return };
+        self.upload_waiters.retain(|_, runs| {
+            runs.extract_if((rank, 0)..=(rank, usize::MAX), |_| true).for_each(drop);
+            !runs.is_empty()
+        });
     }
 
     /// Returns why no request may go to the node.

@@ -346,7 +346,7 @@ impl State {
     /// Reserves the node's waiting runs as far as its connections have room. If it has failed, they choose again.
     fn send_reserves(&mut self, node: NodeId) {
         let Some(mut runs) = self.context.upload_waiters.remove(&node) else { return };
-        while let Some(&(id, run_index)) = runs.first() {
+        while let Some(&((_, id), run_index)) = runs.first() {
             if self.context.health.find_failure(node).is_some() {
                 self.update_call(id, |call, _| call.blocks_mut().mark_run_changed(run_index));
             } else if let Some(room) = find_upload_room(node, &mut self.context) {

@@ -25,6 +25,9 @@ const MIN_GRANT_SHARE: f64 = 0.25;
 const NODE_SHARE: f64 = 0.5;
 /// A call is ranked as if its timeout were at most this many times its transfer time, so a small one goes first.
 const RANK_FACTOR: f64 = 4.0;
+/// A call may always have this much requested from one node: one block in transfer, and the next one.
+const MIN_NODE_BLOCK_COUNT: usize = 2;
+const MIN_NODE_BYTES: f64 = (4 << 20) as f64;
 /// Bounds the work of one event. Later calls advance once earlier ones have ended.
 const MAX_SCANNED_CALL_COUNT: usize = 256;
 
@@ -52,8 +55,32 @@ pub(super) struct Demand {
     pub(super) node_delay: Duration,
 }
 
+/// The blocks that a call may still request from each node.
+pub(super) struct NodeRoom {
+    limit: usize,
+    requested_counts: BTreeMap<NodeId, usize>,
+}
+
+impl NodeRoom {
+    pub(super) fn new(limit: usize) -> Self {
+        Self { limit, requested_counts: BTreeMap::new() }
+    }
+
+    pub(super) fn limit(&self) -> usize {
+        self.limit
+    }
+
+    pub(super) fn add_block(&mut self, node: NodeId) {
+        *self.requested_counts.entry(node).or_default() += 1;
+    }
+
+    pub(super) fn count_blocks(&self, node: NodeId) -> usize {
+        self.limit.saturating_sub(self.requested_counts.get(&node).copied().unwrap_or(0))
+    }
+}
+
 /// Calls are served in this order.
-type Rank = (Timestamp, CallId);
+pub(super) type Rank = (Timestamp, CallId);
 
 struct Entry {
     transfer: Transfer,
@@ -97,6 +124,23 @@ impl Window {
     /// Returns the time that the link needs for the payload in flight.
     pub(super) fn estimate_drain_time(&self) -> Duration {
         Duration::from_secs_f64(self.in_flight_bytes as f64 / self.rate.bytes_per_second())
+    }
+
+    /// Returns `None` unless `call` was added.
+    pub(super) fn find_rank(&self, call: CallId) -> Option<Rank> {
+        self.ranks.get(&call).copied()
+    }
+
+    /// Returns the most blocks that a call may have requested from one node. A node serves requests in their order, so
+    /// other calls wait for these, and a frontier may cover whole runs that take much longer than [`QUEUE_TIME`].
+    pub(super) fn compute_node_limit(&self, block_bytes: usize, node_delay: Duration) -> usize {
+        let byte_count = self.rate.bytes_per_second() * (self.compute_fill_time() + node_delay.as_secs_f64());
+        ((byte_count.max(MIN_NODE_BYTES) / block_bytes as f64).ceil() as usize).max(MIN_NODE_BLOCK_COUNT)
+    }
+
+    /// Returns the seconds of payload in flight that keep the link full.
+    fn compute_fill_time(&self) -> f64 {
+        QUEUE_TIME.as_secs_f64() + ROUND_TRIP_COUNT * self.rate.round_trip().as_secs_f64()
     }
 
     pub(super) fn add_call(&mut self, call: CallId, transfer: Transfer, now: Timestamp) {
@@ -183,7 +227,7 @@ impl Window {
         // One run more than the rate needs shows whether a further node raises it.
         let run_bytes = demand.run_length as f64 * block_bytes;
         let run_time = (self.rate.count_needed_streams() + 1.0) * run_bytes / self.rate.bytes_per_second();
-        let full_time = run_time.max(QUEUE_TIME.as_secs_f64() + ROUND_TRIP_COUNT * round_trip);
+        let full_time = run_time.max(self.compute_fill_time());
         let time = full_time.min(REMAINING_TIME_SHARE * remaining_time + round_trip);
         // Blocks that their nodes already have measure no rate, but each grant of them costs a round trip.
         let round_count = (REMAINING_TIME_SHARE * remaining_time / round_trip).max(1.0);

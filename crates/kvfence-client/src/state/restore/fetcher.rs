@@ -86,7 +86,8 @@ impl Fetcher {
         self.gets.retain(|get| (get.connection, get.request_id) != id);
     }
 
-    /// Requests the located blocks before the frontier, and cancels the gets that are behind a hole.
+    /// Requests the located blocks before the frontier as far as their nodes' limits allow, and cancels the gets that
+    /// are behind a hole.
     pub(super) fn fetch_blocks(
         &mut self,
         blocks: &mut ReadBlocks,
@@ -99,20 +100,26 @@ impl Fetcher {
         let end = if blocks.stops_at_hole() { blocks.count_located_blocks() } else { blocks.len() };
         let remaining_time = blocks.deadline().duration_since(context.now);
         let max_wait = (blocks.request().timeout / WAIT_DIVISOR).min(remaining_time);
-        let mut gets = Groups::default();
-        while let Some(index) = blocks.find_first_located()
+        let (mut gets, mut next_index, mut room) = (Groups::default(), 0, None);
+        while let Some(index) = blocks.find_located(next_index)
             && index < end.min(blocks.frontier())
             && blocks.is_needed(index)
         {
-            match context.find_failure(blocks.get_node(index)) {
+            let node = blocks.get_node(index);
+            next_index = index + 1;
+            match context.find_failure(node) {
                 Some(Reason::QueueFull) => blocks.settle(index, Reason::QueueFull),
                 Some(_) => locator.relocate_block(index, blocks),
                 None if self.waits.get(index).is_some_and(|&wait| wait > max_wait) => {
                     blocks.settle(index, Reason::Overloaded)
                 }
                 None => {
-                    blocks.set_step(index, ReadStep::Fetching);
-                    gets.add_blocks(blocks.get_node(index), &[index]);
+                    let room = room.get_or_insert_with(|| blocks.compute_node_room(&context.download_window));
+                    if room.count_blocks(node) > 0 {
+                        room.add_block(node);
+                        blocks.set_step(index, ReadStep::Fetching);
+                        gets.add_blocks(node, &[index]);
+                    }
                 }
             }
         }

@@ -92,8 +92,10 @@ impl Restore {
             }
         }
         let (mut gets, mut checks) = (Groups::default(), Vec::new());
+        let node_limit = self.blocks.compute_node_limit(&context.download_window);
         for (node, indexes) in target_queries {
-            if !self.skips_probes || indexes[indexes.len() - 1] >= self.blocks.frontier() {
+            let may_get = indexes.len() <= node_limit && indexes[indexes.len() - 1] < self.blocks.frontier();
+            if !(self.skips_probes && may_get) {
                 self.add_probe(node, &indexes, &mut probes);
             } else if context.settings.has_host_cache {
                 checks.extend(indexes.into_iter().map(|index| (index, context.pool.get_epoch(node))));

@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use crate::outcome::Reason;
 use crate::state::blocks::Blocks;
+use crate::state::window::{NodeRoom, Window};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ReadStep {
@@ -14,7 +15,7 @@ pub(super) enum ReadStep {
     Requested,
     /// A node has the block, and the host cache is being searched.
     Searching,
-    /// A node has the block. Its get waits for the earlier blocks' locations and for the window.
+    /// A node has the block. Its get waits for the earlier blocks' locations, the window and the node's limit.
     Located,
     Fetching,
     /// The block is being copied from the host cache.
@@ -51,8 +52,15 @@ impl ReadBlocks {
         Self { blocks, steps, located_indexes: BTreeSet::new() }
     }
 
-    pub(super) fn find_first_located(&self) -> Option<usize> {
-        self.located_indexes.first().copied()
+    /// Returns the first block in [`ReadStep::Located`] from `first_index` on.
+    pub(super) fn find_located(&self, first_index: usize) -> Option<usize> {
+        self.located_indexes.range(first_index..).next().copied()
+    }
+
+    /// See [`Blocks::compute_node_room`].
+    pub(super) fn compute_node_room(&mut self, window: &Window) -> NodeRoom {
+        let is_requested = |index| matches!(self.steps[index], ReadStep::Requested | ReadStep::Fetching);
+        self.blocks.compute_node_room(window, is_requested)
     }
 
     pub(super) fn get_step(&self, index: usize) -> ReadStep {

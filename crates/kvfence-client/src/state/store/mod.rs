@@ -107,6 +107,7 @@ impl Store {
                 self.commit_block(index, block, context);
             }
         }
+        self.reserver.resume_limited_runs(&mut self.blocks, context);
         self.reserver.remove_settled_runs(&mut self.blocks);
         self.ages.remove_settled_runs(&mut self.blocks);
     }
@@ -115,10 +116,6 @@ impl Store {
         let id = self.blocks.call();
         context.timers.set_time(Timer::Ages(id), None);
         context.timers.set_time(Timer::Reserve(id), None);
-        context.upload_waiters.retain(|_, runs| {
-            runs.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
-            !runs.is_empty()
-        });
         self.sent_blocks
             .into_values()
             .for_each(|block| context.pool.abort_upload(block.connection, block.reservation));

@@ -115,11 +115,23 @@ pub(super) struct Reserver {
     first_shed_index: usize,
     /// When each run asks its targets again.
     retries: BTreeSet<(Timestamp, usize)>,
+    /// By run, the node whose limit for this call it waits for.
+    limited_runs: BTreeMap<usize, NodeId>,
 }
 
 impl Reserver {
     pub(super) fn new(block_count: usize) -> Self {
-        Self { destinations: BTreeMap::new(), first_shed_index: block_count, retries: BTreeSet::new() }
+        let (destinations, retries, limited_runs) = Default::default();
+        Self { destinations, first_shed_index: block_count, retries, limited_runs }
+    }
+
+    /// Asks for a decision on each run whose node has room again.
+    pub(super) fn resume_limited_runs(&mut self, blocks: &mut WriteBlocks, context: &Context) {
+        if !self.limited_runs.is_empty() {
+            let room = blocks.compute_node_room(&context.upload_window);
+            let runs = self.limited_runs.extract_if(.., |_, node| room.count_blocks(*node) > 0);
+            runs.for_each(|(run_index, _)| blocks.mark_run_changed(run_index));
+        }
     }
 
     /// Whether the reserve of block `index` at `node` cannot split the run: the node has several connections, and has
@@ -186,7 +198,9 @@ impl Reserver {
             failure.into_iter().for_each(|reason| self.fail_block(index, reason, blocks));
         }
         if failure.is_none() && first < blocks.frontier() {
-            context.upload_waiters.entry(node).or_default().insert(run);
+            let rank =
+                context.upload_window.find_rank(blocks.call()).expect("the window has moved the frontier");
+            context.upload_waiters.entry(node).or_default().insert((rank, run_index));
             context.pool.mark_writable(node);
         }
     }
@@ -247,8 +261,12 @@ impl Reserver {
         if destination.view_id != context.view.id() {
             return blocks.mark_run_changed(run_index);
         }
+        let room_count = blocks.compute_node_room(&context.upload_window).count_blocks(node);
+        if room_count == 0 {
+            self.limited_runs.insert(run_index, node);
+        }
         let charge = blocks.block_bytes().max(MIN_BLOCK_CHARGE);
-        let end = blocks.get_run(run_index).end.min(blocks.frontier());
+        let end = blocks.get_run(run_index).end.min(blocks.frontier()).min(first + room_count);
         let end = end.min(first + (room_bytes / charge).clamp(1, MAX_REQUEST_BLOCKS / 2));
         if first >= end {
             return;

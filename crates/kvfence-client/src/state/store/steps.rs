@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use crate::outcome::{Outcome, Reason, Status};
 use crate::state::answers::Decision;
 use crate::state::blocks::Blocks;
+use crate::state::window::{NodeRoom, Window};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WriteStep {
@@ -49,6 +50,12 @@ impl WriteBlocks {
 
     pub(super) fn list_blocks_in(&self, run_index: usize, step: WriteStep) -> impl Iterator<Item = usize> {
         self.get_run(run_index).filter(move |&index| self.steps[index] == step)
+    }
+
+    /// See [`Blocks::compute_node_room`].
+    pub(super) fn compute_node_room(&mut self, window: &Window) -> NodeRoom {
+        let is_requested = |index| matches!(self.steps[index], WriteStep::Reserving | WriteStep::Uploading);
+        self.blocks.compute_node_room(window, is_requested)
     }
 
     /// Moves block `index` to `step`, unless it is settled.

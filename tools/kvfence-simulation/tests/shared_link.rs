@@ -1,0 +1,146 @@
+//! Calls and processes that share one client link. See `journal/link-check.md`.
+
+mod support;
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kvfence_client::Operation::{self, Restore, Store};
+use kvfence_client::{Identity, KeyChain};
+use kvfence_simulation::{CallRecord, Fault, Link, Settings, Workload};
+use support::{Cluster, HOUR, SECOND};
+
+const MIN_PREFIX_SHARE: f64 = 0.85;
+const MIB: usize = 1 << 20;
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Idle nodes, a writer with a fast link, and a group of clients on one host.
+struct Fixture {
+    cluster: Cluster,
+    block_bytes: usize,
+    writer: usize,
+    clients: usize,
+    chain_count: u32,
+}
+
+impl Fixture {
+    fn start(seed: u64, [node_count, client_count]: [usize; 2], block_bytes: usize, link: Link) -> Self {
+        let (memory, clients_per_host) = (ByteSize::mib(64), client_count);
+        let settings = Settings { client_count: 0, clients_per_host, memory, ..Settings::new(node_count) };
+        let mut cluster = Cluster::start(seed, settings);
+        let [writer, clients] = [(1, 60 * SECOND), (client_count, SECOND)].map(|(count, timeout)| {
+            let workload =
+                Workload { block_bytes, compute_time_per_block: HOUR, timeout, ..Workload::FEW_BLOCKS };
+            let group = cluster.world.add_clients(count, workload);
+            cluster.world.set_load_factor(group, 0.0);
+            group
+        });
+        cluster.apply_fault(Fault::SetLink(cluster.hosts[node_count - 1] + 2, link), 2 * SECOND);
+        Self { cluster, block_bytes, writer, clients, chain_count: 0 }
+    }
+
+    /// Returns a new chain that is ready for `operation`.
+    fn prepare_chain(&mut self, operation: Operation, block_count: usize) -> KeyChain {
+        self.chain_count += 1;
+        let builder = Identity::builder("acme", "v1", "layout").block_tokens(1).block_bytes(self.block_bytes);
+        let keys = builder.build().unwrap().derive_keys(&vec![self.chain_count; block_count]).unwrap();
+        if operation == Restore {
+            assert_eq!(
+                self.cluster.world.run_call(self.writer, Store, keys.clone()).successful_blocks,
+                block_count
+            );
+        }
+        keys
+    }
+
+    /// Returns the next `count` calls that the clients end.
+    fn wait_for_calls(&mut self, count: usize) -> Vec<CallRecord> {
+        let first = self.cluster.world.get_records(self.clients).len();
+        while self.cluster.world.get_records(self.clients).len() < first + count {
+            self.cluster.world.run_for(MILLISECOND);
+        }
+        self.cluster.world.get_records(self.clients)[first..].to_vec()
+    }
+
+    /// Restores each chain on a client of its own, and returns the prefixes.
+    fn restore_chains(&mut self, chains: &[KeyChain]) -> Vec<usize> {
+        self.cluster.world.start_call_on_each_client(self.clients, Restore, chains);
+        let records = self.wait_for_calls(chains.len());
+        self.cluster.world.run_for(SECOND / 50);
+        records.iter().map(|record| record.successful_blocks).collect()
+    }
+}
+
+/// A block takes 54 ms. The long call's window has two runs, which are at least 16 blocks.
+#[test]
+fn short_call_waits_for_few_blocks_of_a_long_one_on_the_same_node() {
+    for operation in [Restore, Store] {
+        let mut fixture = Fixture::start(0, [1, 1], 40 * MIB, Link::from_gigabits(6.25));
+        let long_keys = fixture.prepare_chain(operation, 128);
+        let chains = [(); 8].map(|()| fixture.prepare_chain(operation, 1));
+        fixture.cluster.world.start_call_with(fixture.clients, (operation, long_keys), 60 * SECOND, false);
+        for keys in chains {
+            fixture.cluster.world.run_for(170 * MILLISECOND);
+            fixture.cluster.world.start_call_with(fixture.clients, (operation, keys), SECOND / 4, false);
+            let record = fixture.wait_for_calls(1)[0];
+            assert_eq!(record.successful_blocks, 1, "{operation:?}: {record:?}");
+        }
+        assert_eq!(fixture.wait_for_calls(1)[0].successful_blocks, 128);
+    }
+}
+
+/// Returns the means of the prefixes' sum, and of the shortest one times their number, over what the link can carry.
+fn measure_shard_shares(shard_count: usize) -> [f64; 2] {
+    const SAMPLE_COUNT: usize = 12;
+    let (link, block_bytes) = (Link::from_gigabits(25.0), 40 * MIB / shard_count);
+    let mut fixture = Fixture::start(0, [16, shard_count], block_bytes, link);
+    let mut block_counts = [0, 0];
+    for _ in 0..SAMPLE_COUNT {
+        let chains = Vec::from_iter((0..shard_count).map(|_| fixture.prepare_chain(Restore, 128)));
+        let prefixes = fixture.restore_chains(&chains);
+        block_counts[0] += prefixes.iter().sum::<usize>();
+        block_counts[1] += prefixes.iter().min().unwrap() * shard_count;
+    }
+    block_counts.map(|count| (count * block_bytes / SAMPLE_COUNT) as f64 / link.bytes_per_second)
+}
+
+/// With tensor parallelism, each process restores one shard of a prompt, and the engine uses the shortest prefix.
+#[test]
+#[should_panic(expected = "known issue")]
+fn shortest_prefix_of_the_shards_on_one_link_is_most_of_what_it_carries() {
+    let [[_, control], [total_share, shortest_share]] = [1, 8].map(measure_shard_shares);
+    assert!(control.min(total_share) >= MIN_PREFIX_SHARE, "{control:.2}, {total_share:.2}");
+    assert!(shortest_share >= MIN_PREFIX_SHARE, "known issue: the shortest prefix is {shortest_share:.2}");
+}
+
+/// Returns the sum of the prefixes of four processes over what their link can carry, for each of `round_count` rounds.
+fn measure_shares(fixture: &mut Fixture, link: Link, round_count: usize) -> Vec<f64> {
+    let chains = [(); 4].map(|()| fixture.prepare_chain(Restore, 256));
+    let byte_counts =
+        (0..round_count).map(|_| fixture.restore_chains(&chains).iter().sum::<usize>() * fixture.block_bytes);
+    byte_counts.map(|byte_count| byte_count as f64 / link.bytes_per_second).collect()
+}
+
+/// A new client assumes 10 MB/s, which is eight times its share of the slower link.
+#[test]
+#[should_panic(expected = "known issue")]
+fn first_restores_of_new_clients_keep_their_prefixes_on_a_link_of_40_megabits() {
+    let [control, share] = [(0.4, 400 << 10), (0.04, 40 << 10)].map(|(gigabits, block_bytes)| {
+        let link = Link::from_gigabits(gigabits);
+        measure_shares(&mut Fixture::start(0, [8, 4], block_bytes, link), link, 1)[0]
+    });
+    assert!(control >= MIN_PREFIX_SHARE, "{control:.2}");
+    assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefixes are {share:.2} of what the link carries");
+}
+
+/// A process whose share of the link falls during a call has too much in flight at its deadline.
+#[test]
+#[should_panic(expected = "known issue")]
+fn four_processes_on_one_link_keep_their_prefixes_in_every_round() {
+    let link = Link::from_gigabits(4.0);
+    let measure_seed = |seed| measure_shares(&mut Fixture::start(seed, [8, 4], 4 * MIB, link), link, 12);
+    let mut shares = Vec::from_iter((0..8).flat_map(measure_seed));
+    shares.sort_by(f64::total_cmp);
+    assert!(shares[shares.len() / 4] >= MIN_PREFIX_SHARE, "{shares:.2?}");
+    assert!(shares[0] >= MIN_PREFIX_SHARE, "known issue: the shares are {shares:.2?}");
+}
