@@ -13,5 +13,5 @@ with `--nodes 120 --memory 24MiB --clients 160 --seconds 60 --paused-nodes 24`. 
 **Cause.** Not isolated. The resumed nodes rejoin empty, and handshakes, moves and the stores of the lost blocks then compete with reads for the CPU.
 
 **Test.** `nodes_that_carried_their_load_recover_from_a_pause_like_nodes_with_idle_cpus` in the simulation is the expected failure. Its nodes pay CPU time for each handshake,
-frame and block, and run the product's shedding. The costs are not measured: they are chosen so that 12 nodes just carry their load. From 2 to 22 s after three nodes resume,
-the hit rate is 0.77, against 0.82 with the same lost blocks and no CPU costs. Clients and membership messages still take no CPU time.
+frame and block, and run the product's shedding. The costs are not measured: they are chosen so that 12 nodes just carry their load. From 2 to 22 s after five nodes resume,
+the hit rate is 0.71, against 0.80 with the same lost blocks and no CPU costs. With three nodes the loss was 0.05, and fell to within 0.001 of the test's tolerance of 0.03. Clients and membership messages still take no CPU time.
