@@ -43,7 +43,7 @@ With real processes and `tc`, the store above has a prefix of 73 of 73 committed
 
 ## What stays
 
-A connection still has a limit of reserved bytes, 4 MiB on a short round trip. It no longer orders anything. Reserved memory is idle, evicts other blocks early and keeps other writers from its keys,
+A connection still has a limit of reserved bytes, 4 MiB on a short round trip. Stores wait for it in the window's order. Reserved memory is idle, evicts other blocks early and keeps other writers from its keys,
 and a window of 150 MB on one node would multiply all three.
 
 After stalls of most nodes, a call asked about one run at a time. Behind a queue of 130 ms that took longer than the timeout. It now doubles its runs with each round trip, so at most
@@ -69,6 +69,6 @@ Requests are never taken back. If the rate falls to less than a third, and two r
 With 40 MiB and a fall from 25 to 3.1 Gbit/s, its share is 0.21, and the next call's is over 0.85. Four clients with 40 MiB on 10 Gbit/s, of which one had measured the link alone, gave 0.69, 0.90 and 0.75 in three runs.
 
 On a link of 4.9 MB/s to two nodes, with blocks of 40 KiB, four clients' stores gave 0.56 to 0.90. From the second repeat on, restores fell as low as 0.32. The window had 5 to 7 blocks in flight at the deadline,
-yet the link stayed full for 300 ms more. That traffic is probably the payload of pings that test a [stated limit](link-statements.md); this was not confirmed.
+yet the link stayed full for 300 ms more. That traffic is the payload of pings that test a [stated limit](link-statements.md), as [the independent check](link-check.md) found.
 
 A lead, not built: begin with one run after an idle period, and bound the rate by the delivered blocks plus one for each busy connection. The present bound counts every block in flight, and so falls late.

@@ -71,22 +71,35 @@ impl Fixture {
     }
 }
 
-/// A block takes 54 ms. The long call's window has two runs, which are at least 16 blocks.
+const SHORT_CALL_COUNT: usize = 8;
+
+/// Returns how many calls for one block of 54 ms succeed within `timeout` beside a long call on the same node.
+fn count_complete_short_calls(operation: Operation, timeout: Duration) -> usize {
+    let mut fixture = Fixture::start(0, [1, 1], 40 * MIB, Link::from_gigabits(6.25));
+    let (group, long_keys) = (fixture.clients, fixture.prepare_chain(operation, 128));
+    let chains = [(); SHORT_CALL_COUNT].map(|()| fixture.prepare_chain(operation, 1));
+    fixture.cluster.world.start_call_with(group, (operation, long_keys), 60 * SECOND, false);
+    let block_counts = chains.map(|keys| {
+        fixture.cluster.world.run_for(170 * MILLISECOND);
+        fixture.cluster.world.start_call_with(group, (operation, keys), timeout, false);
+        fixture.wait_for_calls(1)[0].successful_blocks
+    });
+    assert_eq!(fixture.wait_for_calls(1)[0].successful_blocks, 128);
+    block_counts.iter().sum()
+}
+
+/// The long call's window has two runs, which are at least 16 blocks.
 #[test]
 fn short_call_waits_for_few_blocks_of_a_long_one_on_the_same_node() {
-    for operation in [Restore, Store] {
-        let mut fixture = Fixture::start(0, [1, 1], 40 * MIB, Link::from_gigabits(6.25));
-        let long_keys = fixture.prepare_chain(operation, 128);
-        let chains = [(); 8].map(|()| fixture.prepare_chain(operation, 1));
-        fixture.cluster.world.start_call_with(fixture.clients, (operation, long_keys), 60 * SECOND, false);
-        for keys in chains {
-            fixture.cluster.world.run_for(170 * MILLISECOND);
-            fixture.cluster.world.start_call_with(fixture.clients, (operation, keys), SECOND / 4, false);
-            let record = fixture.wait_for_calls(1)[0];
-            assert_eq!(record.successful_blocks, 1, "{operation:?}: {record:?}");
-        }
-        assert_eq!(fixture.wait_for_calls(1)[0].successful_blocks, 128);
-    }
+    let counts = [Restore, Store].map(|operation| count_complete_short_calls(operation, SECOND / 4));
+    assert_eq!(counts, [SHORT_CALL_COUNT; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn short_call_waits_for_no_block_of_a_long_one() {
+    let count = count_complete_short_calls(Restore, 80 * MILLISECOND);
+    assert_eq!(count, SHORT_CALL_COUNT, "known issue: requested blocks are never taken back");
 }
 
 /// Returns the means of the prefixes' sum, and of the shortest one times their number, over what the link can carry.
@@ -143,4 +156,24 @@ fn four_processes_on_one_link_keep_their_prefixes_in_every_round() {
     shares.sort_by(f64::total_cmp);
     assert!(shares[shares.len() / 4] >= MIN_PREFIX_SHARE, "{shares:.2?}");
     assert!(shares[0] >= MIN_PREFIX_SHARE, "known issue: the shares are {shares:.2?}");
+}
+
+/// Another host makes the nodes look fast, so the client tests a limit that is its own link's with a ping of 4 MiB.
+#[test]
+#[should_panic(expected = "known issue")]
+fn link_trials_leave_a_client_link_of_40_megabits_to_its_restores() {
+    let [control, share] = [false, true].map(|has_fast_reader| {
+        let link = Link::from_gigabits(0.04);
+        let mut fixture = Fixture::start(0, [2, 1], 40 << 10, link);
+        let chains = [fixture.prepare_chain(Restore, 256)];
+        let prefixes = (0..8).map(|_| {
+            if has_fast_reader {
+                fixture.cluster.world.run_call(fixture.writer, Restore, chains[0].clone());
+            }
+            fixture.restore_chains(&chains)[0]
+        });
+        (prefixes.sum::<usize>() / 8 * fixture.block_bytes) as f64 / link.bytes_per_second
+    });
+    assert!(control >= MIN_PREFIX_SHARE, "{control:.2}");
+    assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefix is {share:.2} of what the link carries");
 }
