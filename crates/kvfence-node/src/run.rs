@@ -80,6 +80,10 @@ pub async fn run_reloadable_node(
     let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
     let disk = OpenDisk::open(&config.disk, config.memory)?;
     let checkpoint = config.disk.disk.first().map(|file| CheckpointFile::new(&file.path));
+    // Every read of a lost file's records would fail, and keep its drive out of use.
+    if disk.as_ref().is_some_and(|disk| disk.has_new_file) {
+        checkpoint.iter().for_each(CheckpointFile::delete);
+    }
     let previous_epoch = checkpoint.as_ref().map(CheckpointFile::read_epoch);
     // The blocks of a checkpoint are misses until the node has joined, so it does not wait for its memory first.
     let create_arena = if matches!(previous_epoch, Some(Ok(_))) { Arena::map_on_demand } else { Arena::new };

@@ -21,6 +21,8 @@ use crate::state::store::{CommittedBlock, MAINTENANCE_INTERVAL};
 pub(crate) struct OpenDisk {
     pub(crate) state: Arc<SharedState>,
     pub(crate) devices: Vec<Arc<dyn Device>>,
+    /// Whether a file was missing or empty, and so has none of a checkpoint's records.
+    pub(crate) has_new_file: bool,
 }
 
 impl OpenDisk {
@@ -30,12 +32,14 @@ impl OpenDisk {
         check_available_memory(ByteSize(memory.0.saturating_add(config.index_bytes))).with_context(|| {
             format!("cannot hold --memory {memory} and --disk-index-memory {}", ByteSize(config.index_bytes))
         })?;
+        let has_new_file =
+            options.disk.iter().any(|file| !file.path.metadata().is_ok_and(|data| data.len() > 0));
         let mut devices = Vec::<Arc<dyn Device>>::new();
         for (drive_index, (file, layout)) in options.disk.iter().zip(&config.drives).enumerate() {
             devices.push(Arc::new(DriveFile::open(&file.path, layout.count_bytes())?));
             tracing::info!(drive_index, path = ?file.path, capacity_bytes = layout.count_bytes(), max_record_bytes = layout.segment_bytes, "opened a disk file");
         }
-        Ok(Some(Self { state: create_state(config, read_clock())?.into(), devices }))
+        Ok(Some(Self { state: create_state(config, read_clock())?.into(), devices, has_new_file }))
     }
 
     /// Starts the threads. Dropping the result overwrites every key, and waits for none of them.

@@ -249,6 +249,15 @@ fn damaged_or_unwritable_checkpoint_leaves_an_empty_node_that_works() {
 }
 
 #[test]
+fn checkpoint_of_a_deleted_disk_file_is_not_imported() {
+    let mut fixture = Fixture::start_filled("");
+    fixture.stop_node();
+    assert!(fixture.get_checkpoint_path().is_file());
+    std::fs::remove_file(fixture.get_disk_path()).unwrap();
+    assert_eq!(fixture.start_node(), "no_checkpoint");
+}
+
+#[test]
 fn no_key_outlasts_the_restart_timeout() {
     for (timeout, expected) in [("0s", "disabled"), ("4s", "no_key")] {
         let mut fixture = Fixture::start_filled(&format!("--restart-timeout={timeout}"));
