@@ -1,7 +1,7 @@
 //! The `agents` workload: sessions that grow by turns, with pauses from seconds to hours.
 //!
 //! The lengths and pauses are fitted to public traces of coding agents and of chat. `journal/agents-workload.md`
-//! has the fit.
+//! and `journal/disk-retention.md` have the fit.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -57,7 +57,14 @@ const CHAT: SessionKind = SessionKind {
     max_turn_count: 5,
     first_turn_tokens: 256..=2950,
     later_turn_tokens: 64..=1564,
-    pause_distribution: &[(5.0, 0.0), (60.0, 0.334), (240.0, 0.711), (900.0, 0.928), (3600.0, 1.0)],
+    pause_distribution: &[
+        (5.0, 0.0),
+        (60.0, 0.334),
+        (240.0, 0.711),
+        (900.0, 0.928),
+        (2130.0, 0.991),
+        (3600.0, 1.0),
+    ],
     history: HOUR.saturating_mul(2),
 };
 
