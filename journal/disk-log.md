@@ -92,7 +92,7 @@ beside the arena's prefault. A purge of millions of blocks needs seconds to over
 
 ## Admission and reclamation
 
-`examples/simulate_disk.rs` runs the production state behind an LRU memory, on 12 hours of `agents` at one node's share, and measures the last 6.
+[A later entry](disk-retention.md) replaces these results. `examples/simulate_disk.rs`, which `kvfence-bench simulate --disk` has replaced, ran the production state behind an LRU memory, on 12 hours of `agents` at one node's share, and measures the last 6.
 The write limit is 1.14 times the rate of first-seen blocks. Single-use tenants add twice that rate. The figures are amplification; memory alone has 2.73.
 One node gets whole prompts here, so its segments are less mixed than in a cluster.
 

@@ -20,8 +20,12 @@ pub const MAX_RECORD_BYTES: usize = compute_record_bytes(MAX_BLOCK_BYTES);
 
 /// The MiB above 256 holds trailers. Without it, a segment would have three records of 64 MiB and not four.
 const MAX_SEGMENT_BYTES: u64 = 257 << 20;
-/// Reclamation removes one segment at a time, so a small drive gets small segments.
-const DEFAULT_MIN_SEGMENT_COUNT: u64 = 16;
+/// Reclamation keeps up to three segments empty on average, so a drive's segments are halved until it has this many.
+const PREFERRED_SEGMENT_COUNT: u64 = 60;
+/// After this many halvings a segment still holds a block of 4 MiB.
+const MAX_HALVING_COUNT: u32 = 6;
+/// A drive that is too small for this many such segments is divided evenly.
+const MIN_SEGMENT_COUNT: u64 = 16;
 
 const _: () = assert!(MAX_BLOCK_BYTES / PAGE_BYTES * TAG_BYTES <= SECTOR_BYTES);
 
@@ -40,10 +44,14 @@ pub struct DriveLayout {
 }
 
 impl DriveLayout {
-    /// Divides at most `drive_bytes` into segments of 257 MiB, or into 16 smaller ones.
+    /// Divides at most `drive_bytes` into segments of 257 MiB, or into smaller ones.
     pub fn from_size(drive_bytes: u64) -> Self {
-        let sector_count = drive_bytes / DEFAULT_MIN_SEGMENT_COUNT / SECTOR_BYTES as u64;
-        let segment_bytes = (sector_count.max(1) * SECTOR_BYTES as u64).min(MAX_SEGMENT_BYTES);
+        let sector_count = drive_bytes / MIN_SEGMENT_COUNT / SECTOR_BYTES as u64;
+        let halving_count = (0..MAX_HALVING_COUNT)
+            .take_while(|count| drive_bytes / (MAX_SEGMENT_BYTES >> count) < PREFERRED_SEGMENT_COUNT)
+            .count();
+        let segment_bytes =
+            (sector_count.max(1) * SECTOR_BYTES as u64).min(MAX_SEGMENT_BYTES >> halving_count);
         Self { segment_bytes, segment_count: (drive_bytes / segment_bytes).try_into().unwrap_or(u32::MAX) }
     }
 

@@ -46,7 +46,7 @@
 //!
 //! # Limits
 //!
-//! - A block that is larger than a segment is not written. A drive of 1,025 MiB or more takes every block size.
+//! - A block that is larger than a segment is not written. A drive of 4 GiB or more takes every block size.
 //! - Each entry is charged [`ENTRY_BYTES`](state::ENTRY_BYTES), so small blocks fill the index before the drives.
 //! - Each writer thread keeps a buffer of the largest record that it has written, and each reader thread at most
 //!   one page.

@@ -26,6 +26,7 @@ mod maintenance;
 mod read_queue;
 mod reads;
 mod reclamation;
+mod retention;
 mod secrets;
 mod statistics;
 #[cfg(test)]

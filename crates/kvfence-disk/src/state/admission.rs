@@ -26,6 +26,10 @@ const RESTRICTION_LEVEL: f64 = 0.5;
 /// While more than this is available, budget is about to go unused, so a tenant that only partly fits is admitted.
 const SURPLUS_LEVEL: f64 = 0.875;
 
+/// Above the limit, a tenant with less than this share of the mean late reuses writes on second use, also if some
+/// budget remains for it. Its records would displace others, and its writes would cost them their copies.
+const NEGLIGIBLE_REUSE_SHARE: f64 = 0.125;
+
 /// Why a block is offered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteCause {
@@ -240,6 +244,12 @@ fn plan_modes(tenants: &[&mut TenantDemand], target_bytes: f64, has_surplus: boo
         tenants.iter().map(|tenant| tenant.first_use_bytes + tenant.second_use_bytes).sum();
     let mut excess_bytes = demand_bytes - target_bytes;
     let mut modes = vec![AdmissionMode::All; tenants.len()];
+    if excess_bytes <= 0.0 {
+        return modes;
+    }
+    let late_reuse_bytes: f64 =
+        tenants.iter().map(|tenant| tenant.first_use_bytes * tenant.estimate_late_reuse_share()).sum();
+    let negligible_share = NEGLIGIBLE_REUSE_SHARE * late_reuse_bytes / demand_bytes;
     for mode in [AdmissionMode::SecondUse, AdmissionMode::Nothing] {
         for (tenant, planned_mode) in tenants.iter().zip(&mut modes) {
             let saved_bytes = if mode == AdmissionMode::SecondUse {
@@ -247,7 +257,9 @@ fn plan_modes(tenants: &[&mut TenantDemand], target_bytes: f64, has_surplus: boo
             } else {
                 tenant.second_use_bytes
             };
-            if excess_bytes <= if has_surplus { saved_bytes } else { 0.0 } {
+            let is_negligible =
+                mode == AdmissionMode::SecondUse && tenant.estimate_late_reuse_share() < negligible_share;
+            if !is_negligible && excess_bytes <= if has_surplus { saved_bytes } else { 0.0 } {
                 return modes;
             }
             *planned_mode = mode;

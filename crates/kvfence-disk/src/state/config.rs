@@ -17,6 +17,10 @@ const MIN_INDEX_BYTES: u64 = 16 << 10;
 /// Keeps the number of entries below 2^32.
 const MAX_INDEX_BYTES: u64 = 512 << 30;
 const DEFAULT_DRIVE_WRITES_PER_DAY: u64 = 4;
+const BURST_SECONDS: u64 = 600;
+/// Admission acts only when half of the burst is spent. A burst above this fraction of the drives would let tenants that
+/// never reread displace all records before that.
+const MAX_BURST_DIVISOR: u64 = 4;
 
 /// Why a [`Config`] is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,6 +52,9 @@ pub struct Config {
     /// The bytes by which writes may run ahead of that rate. Admission's time constants are multiples of it, so a
     /// trace that is compressed in time behaves like the original if the rate grows by the same factor.
     pub write_burst_bytes: u64,
+    /// The further bytes that new records may take while their drive fills for the first time, and so displace nothing.
+    /// That keeps a preload which is far faster than the limit.
+    pub first_fill_bytes: u64,
     /// The limit of the caller's memory that reads fill at one time. Each drive has an equal share, and can always
     /// run one read.
     pub read_buffer_bytes: u64,
@@ -57,26 +64,30 @@ pub struct Config {
 
 impl Config {
     /// Returns the defaults beside `memory_bytes` of block memory: 1/32 of it for the index, 1/64 for reads, and
-    /// four drive writes a day with a burst of ten minutes, or of two segments if that is more.
+    /// four drive writes a day after the first fill, with the burst of [`Self::set_write_limit`].
     pub fn new(drives: Vec<DriveLayout>, memory_bytes: u64, seed: u64) -> Self {
-        let capacity_bytes = drives.iter().map(DriveLayout::count_bytes).fold(0, u64::saturating_add);
         let mut config = Self {
             drives,
             index_bytes: (memory_bytes / 32).clamp(MIN_INDEX_BYTES, MAX_INDEX_BYTES),
             write_bytes_per_second: 0,
             write_burst_bytes: 0,
+            first_fill_bytes: 0,
             read_buffer_bytes: memory_bytes / 64,
             seed,
         };
-        config.set_write_limit(capacity_bytes.div_ceil(86_400 / DEFAULT_DRIVE_WRITES_PER_DAY));
-        config
+        config.set_write_limit(config.count_capacity_bytes().div_ceil(86_400 / DEFAULT_DRIVE_WRITES_PER_DAY));
+        Self { first_fill_bytes: config.count_capacity_bytes(), ..config }
     }
 
-    /// Replaces the write limit, and the burst with it.
+    /// Replaces the write limit. Writes may run ahead of it by ten minutes, or by two segments if that is more. What
+    /// exceeds a quarter of the drives is only for the first fill.
     pub fn set_write_limit(&mut self, bytes_per_second: u64) {
         let segment_bytes = self.drives.iter().map(|drive| drive.segment_bytes).max().unwrap_or(0);
+        let allowed_bytes = bytes_per_second.saturating_mul(BURST_SECONDS);
+        let max_burst_bytes = self.count_capacity_bytes() / MAX_BURST_DIVISOR;
         self.write_bytes_per_second = bytes_per_second;
-        self.write_burst_bytes = bytes_per_second.saturating_mul(600).max(segment_bytes.saturating_mul(2));
+        self.write_burst_bytes = allowed_bytes.min(max_burst_bytes).max(segment_bytes.saturating_mul(2));
+        self.first_fill_bytes = allowed_bytes.saturating_sub(self.write_burst_bytes);
     }
 
     /// Checks every field against its limits.
@@ -110,6 +121,6 @@ impl Config {
 
     /// Returns the size of all drives.
     pub fn count_capacity_bytes(&self) -> u64 {
-        self.drives.iter().map(DriveLayout::count_bytes).sum()
+        self.drives.iter().map(DriveLayout::count_bytes).fold(0, u64::saturating_add)
     }
 }

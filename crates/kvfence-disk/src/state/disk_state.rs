@@ -12,6 +12,7 @@ use super::config::{Config, ConfigError, ENTRY_BYTES, PARTITION_BYTES};
 use super::drive::Drive;
 use super::health::DriveHealth;
 use super::index::{Index, Stage};
+use super::retention::Retention;
 use super::secrets::KeyMemory;
 use super::statistics::{Counters, TenantUsage};
 use crate::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
@@ -36,6 +37,9 @@ pub struct DiskState {
     pub(super) index: Index,
     pub(super) drives: Vec<Drive>,
     pub(super) admission: Admission,
+    /// What remains of [`Config::first_fill_bytes`].
+    pub(super) first_fill_bytes: u64,
+    pub(super) retention: Retention,
     pub(super) counters: Counters,
     /// The partition at which the maintenance continues.
     pub(super) maintenance_cursor: usize,
@@ -53,6 +57,8 @@ impl DiskState {
             index: Index::new(&config, key_memory),
             drives: config.drives.iter().copied().map(Drive::new).collect(),
             admission: Admission::new(&config, now),
+            first_fill_bytes: config.first_fill_bytes,
+            retention: Retention::new(&config),
             counters: Counters::default(),
             maintenance_cursor: 0,
             is_writable: true,
@@ -72,8 +78,14 @@ impl DiskState {
     pub fn record_use(&mut self, name: BlockName, is_in_memory: bool) {
         self.admission.record_use(name, is_in_memory);
         if let Some(slot) = self.index.find(name) {
+            let record_bytes = self.index.count_record_bytes(slot);
             let entry = self.index.get_mut(slot);
-            entry.last_use = self.drives[usize::from(entry.drive_index)].log.sequence;
+            let log = &self.drives[usize::from(entry.drive_index)].log;
+            if entry.stage == Stage::Stored {
+                let idle_segment_count = log.sequence - entry.last_use.max(log.get_sequence(entry.offset));
+                self.retention.record_use(&name.namespace.tenant, record_bytes, idle_segment_count, log);
+            }
+            entry.last_use = log.sequence;
         }
     }
 

@@ -8,10 +8,21 @@ use std::collections::{BTreeMap, VecDeque};
 use super::index::{EntryList, Index};
 use crate::layout::DriveLayout;
 
+/// The lifetime of a segment of [`Stream::Long`] over that of a short one.
+const LONG_LIFETIME_FACTOR: u64 = 2;
+
 /// Keeps a segment from reuse until it is returned to [`Log::unpin`].
 #[derive(Debug)]
 #[must_use]
 pub(super) struct SegmentPin(u32);
+
+/// The segments that are filled through one head and stay equally long.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stream {
+    #[default]
+    Short,
+    Long,
+}
 
 #[derive(Clone, Default)]
 struct Segment {
@@ -19,6 +30,7 @@ struct Segment {
     pin_count: u32,
     /// The order in which the segments were opened, from 1. It is 0 for a free segment.
     sequence: u32,
+    stream: Stream,
 }
 
 #[derive(Clone, Copy)]
@@ -31,9 +43,10 @@ pub(super) struct Log {
     pub(super) layout: DriveLayout,
     segments: Vec<Segment>,
     free_indexes: VecDeque<u32>,
-    /// The indexes of the other segments, by sequence number.
-    used_indexes: BTreeMap<u32, u32>,
-    head: Option<Head>,
+    /// The indexes of the other segments, by stream and sequence number.
+    used_indexes: BTreeMap<(Stream, u32), u32>,
+    /// By [`Stream`].
+    heads: [Option<Head>; 2],
     /// The segment that is being reclaimed, until it is free.
     victim_index: Option<u32>,
     /// The newest segment's sequence number. It is the drive's clock, and advances with the bytes written.
@@ -42,7 +55,7 @@ pub(super) struct Log {
 }
 
 impl Log {
-    /// Creates a log in which segment `i` has the sequence number `sequences[i]`, or is free.
+    /// Creates a log in which segment `i` has the sequence number `sequences[i]` and is short, or is free.
     pub(super) fn new(layout: DriveLayout, sequences: &[u32]) -> Self {
         let get_sequence = |index: u32| sequences.get(index as usize).copied().unwrap_or(0);
         let indexes = 0..layout.segment_count;
@@ -54,10 +67,10 @@ impl Log {
                 .collect(),
             free_indexes: indexes.clone().filter(|&index| get_sequence(index) == 0).collect(),
             used_indexes: indexes
-                .map(|index| (get_sequence(index), index))
-                .filter(|&(sequence, _)| sequence > 0)
+                .filter(|&index| get_sequence(index) > 0)
+                .map(|index| ((Stream::Short, get_sequence(index)), index))
                 .collect(),
-            head: None,
+            heads: [None; 2],
             victim_index: None,
             sequence: sequences.iter().copied().max().unwrap_or(0),
             record_count: 0,
@@ -73,8 +86,9 @@ impl Log {
         self.segments.get((offset / self.layout.segment_bytes) as usize).map_or(0, |segment| segment.sequence)
     }
 
-    pub(super) fn has_free_segment(&self) -> bool {
-        !self.free_indexes.is_empty()
+    /// Whether each head that is open has a free segment to follow it, and at least one segment is free.
+    pub(super) fn has_free_reserve(&self) -> bool {
+        self.free_indexes.len() >= self.heads.iter().flatten().count().max(1)
     }
 
     pub(super) fn count_used_segments(&self) -> usize {
@@ -85,44 +99,49 @@ impl Log {
         self.victim_index.is_some()
     }
 
-    pub(super) fn fits_in_head(&self, byte_count: u64) -> bool {
-        self.head.is_some_and(|head| head.used_bytes + byte_count <= self.layout.segment_bytes)
+    pub(super) fn fits_in_head(&self, stream: Stream, byte_count: u64) -> bool {
+        self.heads[stream as usize]
+            .is_some_and(|head| head.used_bytes + byte_count <= self.layout.segment_bytes)
     }
 
-    /// Closes the head and opens the next free segment. Returns `false` if there is none.
-    pub(super) fn open_segment(&mut self) -> bool {
-        if let Some(head) = self.head.take() {
-            self.release_if_unused(head.segment_index);
-        }
+    /// Closes the stream's head and opens the next free segment. Returns `false` if there is none.
+    pub(super) fn open_segment(&mut self, stream: Stream) -> bool {
+        self.close_head(stream);
         let Some(segment_index) = self.free_indexes.pop_front() else { return false };
         let segment = &mut self.segments[segment_index as usize];
         assert!(segment.records.length == 0 && segment.pin_count == 0, "a free segment is in use");
         self.sequence += 1;
-        segment.sequence = self.sequence;
-        self.used_indexes.insert(self.sequence, segment_index);
-        self.head = Some(Head { segment_index, used_bytes: 0 });
+        (segment.sequence, segment.stream) = (self.sequence, stream);
+        self.used_indexes.insert((stream, self.sequence), segment_index);
+        self.heads[stream as usize] = Some(Head { segment_index, used_bytes: 0 });
         true
     }
 
-    /// Returns the offset of the next `byte_count` bytes of the head.
-    pub(super) fn allocate(&mut self, byte_count: u64) -> u64 {
-        assert!(self.fits_in_head(byte_count), "the head has no room for {byte_count} bytes");
-        let head = self.head.as_mut().expect("the head has room");
+    /// Returns the offset of the next `byte_count` bytes of the stream's head.
+    pub(super) fn allocate(&mut self, stream: Stream, byte_count: u64) -> u64 {
+        assert!(self.fits_in_head(stream, byte_count), "the head has no room for {byte_count} bytes");
+        let head = self.heads[stream as usize].as_mut().expect("the head has room");
         head.used_bytes += byte_count;
         u64::from(head.segment_index) * self.layout.segment_bytes + head.used_bytes - byte_count
     }
 
-    /// Makes the oldest closed segment the victim, and returns its sequence number and records.
-    pub(super) fn select_victim(&mut self) -> Option<(u32, EntryList)> {
+    /// Makes the next segment the victim, and returns its sequence number, stream and records. That can be the head of
+    /// a stream that gets few records, but never the newest head.
+    pub(super) fn select_victim(&mut self) -> Option<(u32, Stream, EntryList)> {
         assert!(!self.has_victim(), "another segment is being reclaimed");
-        let (&sequence, &index) =
-            self.used_indexes.first_key_value().filter(|&(_, &index)| !self.is_head(index))?;
+        let index = self
+            .find_oldest_segment(|index, segment| segment.sequence < self.sequence || !self.is_head(index))?;
         self.victim_index = Some(index);
-        Some((sequence, self.segments[index as usize].records))
+        let Segment { sequence, stream, records, .. } = self.segments[index as usize];
+        if self.is_head(index) {
+            self.close_head(stream);
+        }
+        Some((sequence, stream, records))
     }
 
     pub(super) fn find_oldest_record(&self) -> Option<u32> {
-        self.used_indexes.values().find_map(|&index| self.segments[index as usize].records.get_first())
+        let index = self.find_oldest_segment(|_, segment| segment.records.length > 0)?;
+        self.segments[index as usize].records.get_first()
     }
 
     /// Sets the offset of an entry that is in no list, and adds it to that offset's segment.
@@ -157,14 +176,33 @@ impl Log {
     }
 
     fn is_head(&self, segment_index: u32) -> bool {
-        self.head.is_some_and(|head| head.segment_index == segment_index)
+        self.heads.iter().flatten().any(|head| head.segment_index == segment_index)
+    }
+
+    fn close_head(&mut self, stream: Stream) {
+        if let Some(head) = self.heads[stream as usize].take() {
+            self.release_if_unused(head.segment_index);
+        }
+    }
+
+    /// Returns the index of the eligible segment that is the oldest for its stream's lifetime.
+    fn find_oldest_segment(&self, is_eligible: impl Fn(u32, &Segment) -> bool) -> Option<u32> {
+        let find_in_stream = |(stream, age_factor): (Stream, u64)| {
+            let mut used = self.used_indexes.range((stream, 0)..=(stream, u32::MAX));
+            let (&(_, sequence), &index) =
+                used.find(|&(_, &index)| is_eligible(index, &self.segments[index as usize]))?;
+            Some((u64::from(self.sequence - sequence) * age_factor, index))
+        };
+        let streams = [(Stream::Short, LONG_LIFETIME_FACTOR), (Stream::Long, 1)];
+        streams.into_iter().filter_map(find_in_stream).max().map(|(_, index)| index)
     }
 
     fn release_if_unused(&mut self, segment_index: u32) {
         let is_head = self.is_head(segment_index);
         let segment = &mut self.segments[segment_index as usize];
         if segment.records.length == 0 && segment.pin_count == 0 && !is_head {
-            assert!(self.used_indexes.remove(&segment.sequence).is_some(), "the segment is already free");
+            let used_index = self.used_indexes.remove(&(segment.stream, segment.sequence));
+            assert!(used_index.is_some(), "the segment is already free");
             segment.sequence = 0;
             self.free_indexes.push_back(segment_index);
             self.victim_index.take_if(|index| *index == segment_index);

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::admission::Admission;
 use super::index::{EntryId, Index, Stage};
-use super::log::Log;
+use super::log::{Log, Stream};
 
 /// Unused credit is kept up to this fraction of the drive. One long prompt can fill whole segments, and a limit for
 /// each segment would cut it.
@@ -25,17 +25,22 @@ impl Reclamation {
         self.removals.is_empty() && self.copies.is_empty()
     }
 
-    /// Selects a victim, and keeps its records that were used in the last half of the log's lifetime. That window
-    /// shrinks with the available budget, because a copy of a long-idle record is worth less than a new record.
+    /// Selects a victim, and keeps its records that were used in the last half of its lifetime. That window
+    /// shrinks with the available budget, because a copy of a long-idle record is worth less than a new record. The short
+    /// stream's window shrinks first.
     /// `journal/disk-log.md` compares other windows.
     ///
     /// On average, at most half of a segment is copied. At that limit the most recent records go first, and then the
     /// shallowest, because a block is useless without its parent.
     pub(super) fn plan(&mut self, log: &mut Log, index: &Index, admission: &mut Admission) {
         assert!(self.is_done(), "the previous victim has work left");
-        let Some((victim_sequence, records)) = log.select_victim() else { return };
+        let Some((victim_sequence, stream, records)) = log.select_victim() else { return };
         let level = admission.budget.compute_level();
-        let window = (f64::from(log.sequence - victim_sequence) * level * level / 2.0).round() as u32;
+        let lifetime_share = match stream {
+            Stream::Short => level * level / 2.0,
+            Stream::Long => level / 2.0,
+        };
+        let window = (f64::from(log.sequence - victim_sequence) * lifetime_share).round() as u32;
         // The head has just been opened, so even a record in constant use has an earlier sequence number.
         let min_last_use = (log.sequence - window.max(1)).max(victim_sequence);
         let max_credit_bytes = log.layout.count_bytes() / CREDIT_DIVISOR;

@@ -4,6 +4,7 @@ mod admission;
 mod model;
 mod reads;
 mod records;
+mod retention;
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ const NO_LIMITS: TenantLimits = TenantLimits { expired_through: None, quota_byte
 /// One drive of one-sector blocks, without a write limit.
 fn create_config(segment_count: u32, blocks_per_segment: u64) -> Config {
     let layout = DriveLayout { segment_bytes: blocks_per_segment * BLOCK_BYTES, segment_count };
-    Config { write_burst_bytes: 1 << 50, ..Config::new(vec![layout], 1 << 30, 7) }
+    Config { write_burst_bytes: 1 << 50, first_fill_bytes: 0, ..Config::new(vec![layout], 1 << 30, 7) }
 }
 
 #[derive(Clone, PartialEq, Eq)]

@@ -10,7 +10,7 @@ use super::admission::WriteCause;
 use super::disk_state::{DiskState, MAX_REMOVALS_PER_CALL};
 use super::health::Call;
 use super::index::{EntryId, Stage, compute_hash};
-use super::log::SegmentPin;
+use super::log::{SegmentPin, Stream};
 use super::secrets::RecordSecret;
 use crate::block::{BlockInfo, BlockName, TenantLimits};
 use crate::layout::{PAGE_BYTES, compute_record_bytes};
@@ -188,13 +188,15 @@ impl DiskState {
             drive.reclamation.removals.split_off(start).into_iter().for_each(|id| self.evict_if_present(id));
             return WriteStep::Yield;
         }
-        let records = match drive.write_queue.get_first() {
+        let next = drive.write_queue.get_first().map(|slot| (slot, self.get_stream(slot)));
+        let drive = &mut self.drives[drive_index];
+        let records = match next {
             _ if !drive.reclamation.copies.is_empty() => self.take_copies(drive_index),
-            Some(slot) if drive.log.fits_in_head(self.index.count_record_bytes(slot)) => {
-                self.take_queued(drive_index)
+            Some((slot, stream)) if drive.log.fits_in_head(stream, self.index.count_record_bytes(slot)) => {
+                self.take_queued(drive_index, stream)
             }
             // A victim with I/O in flight becomes free soon. Another victim would evict records for nothing.
-            _ if drive.log.open_segment() || !drive.log.has_victim() => Vec::new(),
+            Some((_, stream)) if drive.log.open_segment(stream) || !drive.log.has_victim() => Vec::new(),
             _ => return WriteStep::Idle,
         };
         let Some(first) = records.first() else { return WriteStep::Yield };
@@ -278,6 +280,11 @@ impl DiskState {
         if !self.is_writable || self.drives[drive_index].write_queue.length as usize >= queue_limit {
             return Err(Offer::Unavailable);
         }
+        let log = &self.drives[drive_index].log;
+        if log.sequence < log.layout.segment_count && self.first_fill_bytes >= record_bytes {
+            self.first_fill_bytes -= record_bytes;
+            self.admission.budget.add(record_bytes);
+        }
         if !self.admission.admit(name, record_bytes, cause, now) {
             return Err(Offer::OverBudget);
         }
@@ -319,7 +326,11 @@ impl DiskState {
             && drive.log.count_used_segments() >= MIN_INDEXED_SEGMENT_COUNT;
         !drive.log.has_victim()
             && drive.reclamation.is_done()
-            && (!drive.log.has_free_segment() || is_index_full && self.find_densest_drive() == drive_index)
+            && (!drive.log.has_free_reserve() || is_index_full && self.find_densest_drive() == drive_index)
+    }
+
+    fn get_stream(&self, slot: u32) -> Stream {
+        self.retention.get_stream(&self.index.get_partition(slot).namespace.tenant)
     }
 
     fn evict_if_present(&mut self, id: EntryId) {
@@ -329,20 +340,27 @@ impl DiskState {
         }
     }
 
-    /// Allocates the head's next bytes to the first planned copies.
+    /// Allocates the next bytes of one stream's head to the first planned copies, while they belong to it.
     fn take_copies(&mut self, drive_index: usize) -> Vec<RecordWrite> {
-        let (mut records, mut batch_bytes) = (Vec::new(), 0);
+        let (mut records, mut batch_bytes, mut batch_stream) = (Vec::new(), 0, None);
         while let Some(&(id, record_bytes)) = self.drives[drive_index].reclamation.copies.last() {
+            let stream = self.index.is_live(id).then(|| self.get_stream(id.slot));
             let drive = &mut self.drives[drive_index];
             batch_bytes += record_bytes;
-            let fits = drive.log.fits_in_head(record_bytes);
-            if !records.is_empty() && (batch_bytes > BATCH_BYTES || !fits) {
+            let fits = stream.is_some_and(|stream| drive.log.fits_in_head(stream, record_bytes));
+            if !records.is_empty() && (batch_bytes > BATCH_BYTES || !fits || stream != batch_stream) {
                 break;
             }
             drive.reclamation.copies.pop();
-            if self.index.is_live(id) && (fits || drive.log.open_segment()) {
+            batch_stream = stream;
+            if let Some(stream) = stream.filter(|&stream| fits || drive.log.open_segment(stream)) {
                 let source = RecordSource::Drive { offset: self.index.get(id.slot).offset };
-                records.push(create_write(id, source, drive.log.allocate(record_bytes), record_bytes));
+                records.push(create_write(
+                    id,
+                    source,
+                    drive.log.allocate(stream, record_bytes),
+                    record_bytes,
+                ));
             } else {
                 self.admission.budget.add(record_bytes);
                 self.evict_if_present(id);
@@ -352,24 +370,27 @@ impl DiskState {
         records
     }
 
-    /// Allocates the head's next bytes to the first queued entries.
-    fn take_queued(&mut self, drive_index: usize) -> Vec<RecordWrite> {
+    /// Allocates the next bytes of the stream's head to the first queued entries, while they belong to it.
+    fn take_queued(&mut self, drive_index: usize, stream: Stream) -> Vec<RecordWrite> {
         let (mut records, mut batch_bytes) = (Vec::new(), 0);
         while let Some(slot) = self.drives[drive_index].write_queue.get_first() {
+            let is_in_stream = self.get_stream(slot) == stream;
             let drive = &mut self.drives[drive_index];
             let (id, record_bytes) = (self.index.get_id(slot), self.index.count_record_bytes(slot));
             batch_bytes += record_bytes;
-            if !records.is_empty() && (batch_bytes > BATCH_BYTES || !drive.log.fits_in_head(record_bytes)) {
+            let fits = is_in_stream && drive.log.fits_in_head(stream, record_bytes);
+            if !records.is_empty() && (batch_bytes > BATCH_BYTES || !fits) {
                 break;
             }
             if !self.index.is_live(id) {
                 self.remove_entry(slot);
                 break;
             }
-            let offset = drive.log.allocate(record_bytes);
+            let offset = drive.log.allocate(stream, record_bytes);
             self.index.unlink(&mut drive.write_queue, slot);
             drive.log.add_record(&mut self.index, slot, offset);
             let namespace = self.index.get_partition(slot).namespace.clone();
+            self.retention.record_write(&namespace.tenant, record_bytes);
             let entry = self.index.get_mut(slot);
             entry.stage = Stage::Writing;
             let source = RecordSource::Memory { namespace, key: entry.key, commit_id: entry.info.commit_id };

@@ -74,6 +74,32 @@ fn create_tenant(name: &'static str, blocks_per_step: u64, is_reusing: bool) -> 
 }
 
 #[test]
+fn the_first_fill_is_free_by_default_and_otherwise_within_ten_minutes_of_the_limit() {
+    let mut config = Config::new(create_config(100, 10).drives, 1 << 30, 7);
+    let count_written_blocks = |config: &Config| {
+        let fixture = &mut Fixture::new(config.clone());
+        for number in 0..2000 {
+            fixture.offer(&Block::new("a", number));
+            fixture.run_writes();
+        }
+        fixture.state.get_counters().written_bytes / BLOCK_BYTES
+    };
+    assert!((990..1030).contains(&count_written_blocks(&config)));
+    config.set_write_limit(1 << 30);
+    assert!((1115..=1250).contains(&count_written_blocks(&config)), "the burst is a quarter of the drive");
+    config.set_write_limit(BLOCK_BYTES);
+    assert!((475..=600).contains(&count_written_blocks(&config)));
+}
+
+#[test]
+fn budget_that_remains_does_not_go_to_a_tenant_that_never_rereads() {
+    let mut traffic = Traffic::new(1);
+    let tenants = [create_tenant("a", 7, true), create_tenant("b", 8, false)];
+    traffic.run_bursts(12, &tenants);
+    assert_eq!(traffic.run_bursts(12, &tenants), [1.0, 0.0]);
+}
+
+#[test]
 fn everything_within_the_limit_is_written() {
     let tenants = [create_tenant("a", 4, true), create_tenant("b", 5, false)];
     assert_eq!(Traffic::new(1).run_bursts(50, &tenants), [1.0, 1.0]);

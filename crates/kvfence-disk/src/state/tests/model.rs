@@ -7,6 +7,7 @@ use rand::prelude::*;
 
 use super::*;
 use crate::layout::compute_record_bytes;
+use crate::state::log::Stream;
 
 const TENANTS: [&str; 3] = ["a", "b", "c"];
 const QUOTA_BYTES: u64 = 12 * BLOCK_BYTES;
@@ -53,6 +54,7 @@ impl Model {
         let mut rng = StdRng::seed_from_u64(seed);
         let create_layout = |_| create_config(rng.random_range(3..14), rng.random_range(3..12)).drives[0];
         let config = Config {
+            first_fill_bytes: 0,
             drives: (0..1 + seed % 2).map(create_layout).collect(),
             index_bytes: rng.random_range(17_000..60_000),
             write_bytes_per_second: rng.random_range(10..400) * BLOCK_BYTES,
@@ -296,7 +298,7 @@ impl Model {
     }
 
     /// Without further faults or calls, every request ends, every queue empties, and a purge frees everything.
-    fn check_quiescence(&mut self) {
+    fn check_quiescence(&mut self, stream_count: usize) {
         self.fault_rate = 0.0;
         for round in 0..1000 {
             self.finish_write();
@@ -313,7 +315,9 @@ impl Model {
         TENANTS.iter().for_each(|tenant| _ = self.fixture.state.purge(tenant, None));
         self.run_maintenance();
         assert_eq!(self.fixture.state.count_index_bytes(), 0);
-        assert!(self.fixture.state.drives.iter().all(|drive| drive.log.count_used_segments() <= 1));
+        assert!(
+            self.fixture.state.drives.iter().all(|drive| drive.log.count_used_segments() <= stream_count)
+        );
     }
 }
 
@@ -322,15 +326,25 @@ impl Model {
 fn random_calls_and_faults_match_the_model() {
     let seed_count = std::env::var("KVFENCE_DISK_SEEDS").map_or(120, |text| text.parse().unwrap());
     let mut totals = [0; 8];
-    for seed in 0..seed_count {
+    for (seed, stream_count) in (0..seed_count).flat_map(|seed| [(seed, 1), (seed, 2)]) {
         let run_seed = || {
             let mut model = Model::new(seed);
-            (0..5000).for_each(|_| model.run_step());
-            model.check_quiescence();
+            for step in 0..5000 {
+                // These drives are too small for retention to select the long stream by itself.
+                if stream_count == 2 {
+                    model
+                        .fixture
+                        .state
+                        .retention
+                        .set_stream(TENANTS[step / 500 % TENANTS.len()], Stream::Long);
+                }
+                model.run_step();
+            }
+            model.check_quiescence(stream_count);
             (model.hit_count, model.fixture.state.get_counters())
         };
-        let (hit_count, counters) =
-            std::panic::catch_unwind(run_seed).unwrap_or_else(|_| panic!("seed {seed} failed"));
+        let (hit_count, counters) = std::panic::catch_unwind(run_seed)
+            .unwrap_or_else(|_| panic!("seed {seed} failed with {stream_count} streams"));
         let Counters { copied_bytes, shared_reads, evicted_blocks, quota_evictions, expired_blocks, .. } =
             counters;
         let counts = [
@@ -347,7 +361,7 @@ fn random_calls_and_faults_match_the_model() {
     }
     println!("{totals:?}");
     assert!(
-        totals.iter().all(|&total| total >= seed_count),
+        totals.iter().all(|&total| total >= 2 * seed_count),
         "the test rarely reaches a mechanism: {totals:?}"
     );
 }

@@ -239,7 +239,7 @@ fn invalid_sizes_are_refused() {
     assert_eq!(Config::new(vec![], 1 << 30, 0).validate(), Err(ConfigError::DriveCount(0)));
     let mut block = Block::new("a", 0);
     block.namespace.block_bytes = kvfence_core::limits::MAX_BLOCK_BYTES;
-    for (drive_bytes, expected) in [(1024 << 20, Offer::TooLarge), (1025 << 20, Offer::Queued)] {
+    for (drive_bytes, expected) in [(3854 << 20, Offer::TooLarge), (3855 << 20, Offer::Queued)] {
         let config = Config::new(vec![DriveLayout::from_size(drive_bytes)], 1 << 30, 0);
         assert_eq!(Fixture::new(config).offer(&block), expected);
     }
