@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::peers::{AsyncMemcached, Protocol, ShardedBackend, SharedLru};
 use crate::shard::{Shard, sleep_until};
 use crate::worker::{WorkerProcess, read_message, write_message};
-use crate::workload::WorkloadOptions;
+use crate::workload::{WorkloadName, WorkloadOptions};
 
 const MAX_REQUEST_COUNT: usize = 10_000_000;
 const MAX_DEFAULT_BUFFER_BYTES: usize = 6 << 30;
@@ -67,6 +67,10 @@ pub struct ReplayOptions {
     /// A request delays its store by this time for each block that it missed, such as 12ms
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_short_duration)]
     compute_time_per_block: Duration,
+    /// Start a request only after the one in its process that computes its prefix, so that --speed causes no misses
+    /// [default: only for agents with --speed above 1]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    wait_for_prefix: Option<bool>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -220,6 +224,9 @@ impl ReplayOptions {
             warmup_fraction: self.warmup,
             interval: self.interval,
             compute_time_per_block: self.compute_time_per_block,
+            waits_for_prefix: self
+                .wait_for_prefix
+                .unwrap_or(self.workload.workload == Some(WorkloadName::Agents) && self.workload.speed > 1.0),
             ..Schedule::new(requests)
         };
         if self.workload.workload.is_some() {

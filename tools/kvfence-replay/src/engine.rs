@@ -26,6 +26,7 @@ use crate::cpu::{
 };
 use crate::deadline_monitor::Sampling;
 use crate::executor::{Executor, PreparedRequest};
+use crate::prefix_order::PrefixOrder;
 use crate::statistics::{CpuSeconds, Statistics};
 
 const PREFILL_CONCURRENCY: usize = 8;
@@ -46,6 +47,9 @@ pub struct Schedule {
     /// A request delays its store by this time for each block that it missed.
     #[serde(default)]
     pub compute_time_per_block: Duration,
+    /// Whether a request waits for the one in this schedule that computes its prefix. Its latency includes the wait.
+    #[serde(default)]
+    pub waits_for_prefix: bool,
 }
 
 impl Schedule {
@@ -54,7 +58,14 @@ impl Schedule {
     pub fn new(requests: Vec<Request>) -> Self {
         let duration = requests.last().map_or(Duration::ZERO, |request| request.arrival);
         let (interval, compute_time_per_block) = (Duration::from_secs(1), Duration::ZERO);
-        Self { requests, duration, warmup_fraction: 0.2, interval, compute_time_per_block }
+        Self {
+            requests,
+            duration,
+            warmup_fraction: 0.2,
+            interval,
+            compute_time_per_block,
+            waits_for_prefix: false,
+        }
     }
 }
 
@@ -205,6 +216,7 @@ impl Replay {
         let start = Instant::now();
         let sleep_until = |time: Duration| thread::sleep(time.saturating_sub(start.elapsed()));
         let mut baseline = first_seen_blocks.iter().copied();
+        let mut prefix_order = schedule.waits_for_prefix.then(PrefixOrder::default);
         let mut dispatch_requests = |requests: &[Request]| {
             for request in requests {
                 let first_seen_blocks = baseline.next().unwrap_or(0);
@@ -217,7 +229,11 @@ impl Replay {
                     result?;
                 }
                 sleep_until(request.arrival);
-                tasks.spawn_on(self.executor.clone().run_request(prepared, start), self.runtime.handle());
+                let task = self.executor.clone().run_request(prepared, start);
+                match &mut prefix_order {
+                    Some(order) => tasks.spawn_on(order.order_task(request, task), self.runtime.handle()),
+                    None => tasks.spawn_on(task, self.runtime.handle()),
+                };
             }
             anyhow::Ok(())
         };

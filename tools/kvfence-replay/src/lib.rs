@@ -20,6 +20,7 @@ mod engine;
 mod executor;
 mod histogram;
 mod kvfence_backend;
+mod prefix_order;
 mod report;
 pub mod stalls;
 mod statistics;

@@ -197,3 +197,15 @@ fn request_that_is_cancelled_while_it_computes_stores_nothing() {
     let report = replay.run_schedule(&Schedule::new(vec![create_request(0, 5)])).unwrap().build_report();
     assert_eq!(report.prefix_hit_rate, 0.6);
 }
+
+#[test]
+fn a_request_can_wait_for_the_one_that_computes_its_prefix() {
+    let replay = create_replay(Defect::None, Verification::Full, 0, 16);
+    let schedule = Schedule {
+        warmup_fraction: 0.0,
+        compute_time_per_block: Duration::from_millis(50),
+        waits_for_prefix: true,
+        ..Schedule::new(vec![create_request(0, 4), create_request(1, 4)])
+    };
+    assert_eq!(replay.run_schedule(&schedule).unwrap().build_report().prefix_hit_rate, 0.5);
+}

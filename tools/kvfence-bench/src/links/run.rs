@@ -333,6 +333,7 @@ impl<'a> Run<'a> {
         ensure!(demand.requested_blocks > 0, "no request arrives at the load {load}; raise --step-duration");
         requests.append(&mut measured_requests);
         let schedule = Schedule {
+            waits_for_prefix: false,
             requests,
             duration: lead_time + duration,
             warmup_fraction: lead_time.div_duration_f64(lead_time + duration),
