@@ -18,6 +18,7 @@ mod test_support;
 pub use config::disk::{DiskFile, DiskOptions};
 pub use config::file::{apply_config_file, watch_config_file};
 pub use config::flags::{NodeConfig, SecurityOptions, read_secrets};
+pub use config::policies::parse_rate;
 pub use config::policies::{PolicyOptions, list_max_age_tenants, parse_duration};
 pub use config::security::SecurityFiles;
 pub use io::checkpoint::{decode_checkpoint, decode_epoch, encode_checkpoint};

@@ -24,6 +24,7 @@ use cores::CorePartition;
 use measures::Session;
 use network::Network;
 use results::{Comparison, SystemResults};
+pub(crate) use systems::start_server;
 
 const BLOCK_BYTES: usize = 2 << 20;
 /// The `fixed-load` measure runs at this share of the best peer's maximum load.

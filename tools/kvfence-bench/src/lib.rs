@@ -1,5 +1,6 @@
 //! The subcommands of `kvfence-bench`.
 
+pub mod capacity;
 pub mod compare;
 pub mod faults;
 pub mod links;

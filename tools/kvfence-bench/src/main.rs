@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kvfence_bench::{compare, faults, links, micro, replay, scale, shard};
+use kvfence_bench::{capacity, compare, faults, links, micro, replay, scale, shard};
 
 /// Load generation, peer comparison, cache simulation and fault injection for kvfence.
 #[derive(Parser)]
@@ -19,6 +19,8 @@ enum Command {
     Replay(Box<replay::ReplayOptions>),
     /// Start kvfence and each installed peer in turn and print the ratios
     Compare(Box<compare::CompareOptions>),
+    /// Compare the recomputation of kvfence with disks and of memcached with extstore
+    Capacity(capacity::CapacityOptions),
     /// Compare kvfence with memcached behind rate-limited links, one for each node and client host
     Links(Box<links::LinksOptions>),
     /// Run load with faults on real processes, then check the history
@@ -47,6 +49,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Replay(options) => replay::run_replay(*options),
         Command::Compare(options) => compare::run_compare(*options),
+        Command::Capacity(options) => capacity::run_capacity(&options),
         Command::Links(options) => links::run_links(&options),
         Command::Faults(options) => faults::run_faults(*options),
         Command::Micro(options) => micro::run_micro(options),

@@ -3,6 +3,7 @@
 
 mod chains;
 mod cluster;
+mod disk;
 mod host_cache;
 mod node;
 mod sizing;
@@ -20,6 +21,7 @@ use serde::Serialize;
 
 use self::chains::{Chain, Router, build_chains};
 use self::cluster::{Counts, Scenario};
+use self::disk::DiskFlags;
 use self::node::PolicyName;
 pub use self::sizing::{SizeOptions, run_size};
 use crate::parallel::map_in_parallel;
@@ -52,6 +54,8 @@ pub struct SimulateOptions {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    disk: DiskFlags,
+    #[command(flatten)]
     stream: StreamOptions,
 }
 
@@ -80,6 +84,14 @@ pub struct SimulationResult {
     pub node_count: u16,
     /// The block memory of each node.
     pub memory_bytes: u64,
+    /// The computed blocks over those that an infinite cache would compute, with the default policy.
+    pub amplification: f64,
+    /// The same with LRU. With a disk, this and every other reference has one memory of the size of both.
+    pub lru_amplification: f64,
+    /// The same with Belady's rule on each node.
+    pub offline_amplification: f64,
+    /// The mean rate at which a node writes to its disk.
+    pub disk_write_bytes_per_second: f64,
     /// Prefix blocks over requested blocks, with the default policy.
     pub prefix_hit_rate: f64,
     /// The same with LRU.
@@ -88,7 +100,7 @@ pub struct SimulationResult {
     pub offline_prefix_hit_rate: f64,
     /// The lowest difference between the default policy's and LRU's prefix hit rate in a window of 30 s.
     pub worst_window_gain: f64,
-    /// The memory of all nodes over that of all distinct blocks.
+    /// The memory and disks of all nodes over that of all distinct blocks.
     pub working_set_share: f64,
     /// The bytes that the busiest node sent and received, over the mean.
     pub busiest_node_ratio: f64,
@@ -174,6 +186,11 @@ fn compute_worst_window_gain(counts: &Counts, reference_counts: &Counts) -> f64 
     gains.fold(f64::NAN, f64::min)
 }
 
+/// Returns the time from the first request after the warm-up to the last.
+fn compute_measured_seconds(chains: &[Chain], warmup_chain_count: usize) -> f64 {
+    (chains[chains.len() - 1].arrival - chains[warmup_chain_count].arrival).as_secs_f64()
+}
+
 fn count_distinct_bytes(chains: &[Chain]) -> u64 {
     let count_bytes = |chain: &Chain| {
         let last_references = chain.references.iter().filter(|reference| reference.next_request == u32::MAX);
@@ -183,8 +200,13 @@ fn count_distinct_bytes(chains: &[Chain]) -> u64 {
 }
 
 fn compare_policies(scenario: &Scenario, moved_key_ratio: f64) -> SimulationResult {
-    let policy_names = [PolicyName::Default, PolicyName::Lru, PolicyName::Offline];
-    let results = map_in_parallel(policy_names, |name| Ok(scenario.replay(name))).expect("no replay fails");
+    let disk_bytes = scenario.disk.map_or(0, |config| config.count_capacity_bytes());
+    let memory_bytes = scenario.memory_bytes.saturating_add(disk_bytes);
+    let reference = &Scenario { memory_bytes, disk: None, ..*scenario };
+    let runs =
+        [(scenario, PolicyName::Default), (reference, PolicyName::Lru), (reference, PolicyName::Offline)];
+    let results =
+        map_in_parallel(runs, |(scenario, name)| Ok(scenario.replay(name))).expect("no replay fails");
     let [counts, lru_counts, offline_counts] = [0, 1, 2].map(|index| &results[index]);
     let (node_count, sent_bytes) = (scenario.router.node_count, counts.sent_bytes[0].iter().copied());
     let transferred_bytes =
@@ -193,11 +215,17 @@ fn compare_policies(scenario: &Scenario, moved_key_ratio: f64) -> SimulationResu
     SimulationResult {
         node_count: node_count as u16,
         memory_bytes: scenario.memory_bytes,
+        amplification: counts.total.compute_amplification(),
+        lru_amplification: lru_counts.total.compute_amplification(),
+        offline_amplification: offline_counts.total.compute_amplification(),
+        disk_write_bytes_per_second: counts.disk_written_bytes as f64
+            / node_count as f64
+            / compute_measured_seconds(scenario.chains, scenario.warmup_chain_count),
         prefix_hit_rate: counts.total.compute_hit_rate(),
         lru_prefix_hit_rate: lru_counts.total.compute_hit_rate(),
         offline_prefix_hit_rate: offline_counts.total.compute_hit_rate(),
         worst_window_gain: compute_worst_window_gain(counts, lru_counts),
-        working_set_share: node_count as f64 * scenario.memory_bytes as f64
+        working_set_share: node_count as f64 * memory_bytes as f64
             / count_distinct_bytes(scenario.chains) as f64,
         busiest_node_ratio: compute_max_over_mean(transferred_bytes),
         busiest_node_read_ratio: compute_max_over_mean(sent_bytes),
@@ -216,7 +244,9 @@ pub fn simulate_clusters(options: &SimulateOptions) -> anyhow::Result<Vec<Simula
         let router = Router::new(0..node_count, run_layout);
         let moved_key_ratio = measure_moved_keys(&chains, node_count, run_layout);
         for memory in &options.memory {
+            let disk = options.disk.create_config(*memory)?;
             let scenario = Scenario {
+                disk: disk.as_ref(),
                 chains: &chains,
                 router: &router,
                 memory_bytes: memory.as_u64(),
@@ -242,17 +272,20 @@ pub fn run_simulate(options: &SimulateOptions) -> anyhow::Result<ExitCode> {
     }
     options.stream.print_seed();
     println!(
-        "       memory     working      prefix hit rate     worst 30 s  busiest node/mean  usable after loss  moved keys"
+        "       memory     working       amplification        prefix hit rate     worst 30 s  busiest node/mean  usable after loss  moved keys  disk writes"
     );
     println!(
-        "nodes  per node       set  default    LRU offline     vs. LRU       all    reads      mean    worst      /share"
+        "nodes  per node       set  default    LRU offline  default    LRU offline     vs. LRU       all    reads      mean    worst      /share         MB/s"
     );
     for result in &results {
         println!(
-            "{:>5}  {:<11} {:>5.1}% {:>8.3} {:>6.3} {:>7.3} {:>+11.3} {:>9.2} {:>8.2} {:>9.3} {:>8.3} {:>11.2}",
+            "{:>5}  {:<11} {:>5.1}% {:>8.3} {:>6.3} {:>7.3} {:>8.3} {:>6.3} {:>7.3} {:>+11.3} {:>9.2} {:>8.2} {:>9.3} {:>8.3} {:>11.2} {:>12.1}",
             result.node_count,
             ByteSize(result.memory_bytes).to_string(),
             result.working_set_share * 100.0,
+            result.amplification,
+            result.lru_amplification,
+            result.offline_amplification,
             result.prefix_hit_rate,
             result.lru_prefix_hit_rate,
             result.offline_prefix_hit_rate,
@@ -262,6 +295,7 @@ pub fn run_simulate(options: &SimulateOptions) -> anyhow::Result<ExitCode> {
             result.usable_prefix_after_loss,
             result.usable_prefix_after_worst_loss,
             result.moved_key_ratio,
+            result.disk_write_bytes_per_second / 1e6,
         );
     }
     Ok(ExitCode::SUCCESS)

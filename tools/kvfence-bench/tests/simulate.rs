@@ -6,9 +6,13 @@ use serde_json::Value;
 
 /// Runs a subcommand on a tenth of `tellwick`, and returns its results.
 fn run_command(arguments: &str) -> Vec<Value> {
-    let arguments = format!("{arguments} --json --workload tellwick --seed 7 --scale 0.1");
+    run_json(&format!("{arguments} --workload tellwick --seed 7 --scale 0.1"))
+}
+
+fn run_json(arguments: &str) -> Vec<Value> {
     let output = Command::new(env!("CARGO_BIN_EXE_kvfence-bench"))
         .args(arguments.split_whitespace())
+        .arg("--json")
         .output()
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -69,6 +73,30 @@ fn a_host_cache_saves_nodes_and_tls_costs_nodes() {
     assert_eq!([&results[0]["limit"], &results[1]["limit"]], ["link", "cpu"]);
     // The stream reads at least 2,000 blocks of 2 MiB a second, and the links must carry twice that.
     assert!(plain as f64 * 25e9 / 8.0 >= 2.0 * 2000.0 * f64::from(2 << 20), "{results:?}");
+}
+
+/// A 480th of `agents`, whose first-seen blocks are 17.5 MB/s, and nodes with that share of the recommended memory.
+const AGENTS: &str = "--workload agents --rate 62.5 --seed 7 --duration 4h --warmup 0.5";
+
+#[test]
+fn a_disk_lowers_the_amplification_within_its_write_limit() {
+    let flags = format!("simulate {AGENTS} --nodes 2 --memory 2458MiB");
+    let [without, with] = ["", "--disk 58GiB --disk-write-limit 12MB/s"]
+        .map(|disk| run_json(&format!("{flags} {disk}")).remove(0));
+    let get_number = |result: &Value, name: &str| result[name].as_f64().unwrap();
+    assert!(get_number(&without, "amplification") > 1.5, "{without}");
+    assert!((1.0..1.05).contains(&get_number(&with, "amplification")), "{with}");
+    assert!((5e6..12e6).contains(&get_number(&with, "disk_write_bytes_per_second")), "{with}");
+}
+
+#[test]
+fn size_chooses_by_amplification_and_counts_disks() {
+    let flags = format!("size {AGENTS} --memory 16GiB --link-gbit 100 --host-cache 0");
+    let [without, with] = ["", "--disk 128GiB --disk-write-limit 1GB/s"]
+        .map(|disk| run_json(&format!("{flags} {disk}")).remove(0));
+    assert_eq!(without["limit"], "memory", "{without}");
+    assert!(without["cluster"]["amplification"].as_f64().unwrap() <= 1.05, "{without}");
+    assert_eq!(with["cluster"]["node_count"], 1, "{with}");
 }
 
 #[test]

@@ -138,7 +138,7 @@ fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
 }
 
 /// Returns bytes per second. `Gb` and `GB` are often confused, so bits must be written as `bit` or `bps`.
-pub(crate) fn parse_rate(text: &str) -> anyhow::Result<f64> {
+pub fn parse_rate(text: &str) -> anyhow::Result<f64> {
     let text = text.trim();
     let text = text.strip_suffix("/s").unwrap_or(text);
     let (size, divisor) = match text.strip_suffix("bit").or_else(|| text.strip_suffix("bps")) {

@@ -168,7 +168,7 @@ fn find_free_port() -> anyhow::Result<u16> {
 }
 
 /// Starts a server on a free port and waits until it accepts connections.
-fn start_server(
+pub fn start_server(
     create_command: impl FnOnce(u16) -> anyhow::Result<Command>,
 ) -> anyhow::Result<(Process, String)> {
     let port = find_free_port()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use kvfence_core::eviction::{BlockId, VersionId};
-use kvfence_core::identity::Identity;
+use kvfence_core::identity::{Identity, Namespace};
 use kvfence_core::keys::{BlockKey, HashOrder, KeyChain};
 use kvfence_core::rendezvous::Ranking;
 use kvfence_core::ring::{Epoch, Generation, Member, MemberState, Ring, RunLayout};
@@ -44,6 +44,9 @@ pub struct Chain {
     pub arrival: Duration,
     pub client: u64,
     pub version: VersionId,
+    pub namespace: Namespace,
+    /// The blocks that no earlier chain has.
+    pub first_seen_blocks: u64,
 }
 
 fn compute_hash(value: impl Hash) -> u64 {
@@ -89,6 +92,12 @@ pub fn build_chains(requests: RequestStream, block_sizes: &[u64]) -> anyhow::Res
                 tenant: compute_hash(&request.identity.tenant),
                 model_version: compute_hash(&request.identity.model_version),
             },
+            namespace: Namespace {
+                tenant: request.identity.tenant.as_str().into(),
+                model_version: request.identity.model_version.as_str().into(),
+                block_bytes: block_bytes as usize,
+            },
+            first_seen_blocks: 0,
         });
     }
     ensure!(!chains.is_empty(), "no request has a full block of {BLOCK_TOKENS} tokens");
@@ -98,6 +107,7 @@ pub fn build_chains(requests: RequestStream, block_sizes: &[u64]) -> anyhow::Res
             reference.next_request = next_requests.insert(reference.id, index as u32).unwrap_or(u32::MAX);
         }
     }
+    next_requests.into_values().for_each(|first_index| chains[first_index as usize].first_seen_blocks += 1);
     Ok(chains)
 }
 

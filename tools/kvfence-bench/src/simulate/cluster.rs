@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use kvfence_core::eviction::UseKind;
+use kvfence_disk::state::Config;
 
 use super::chains::{Chain, Router, Run};
 use super::host_cache::HostCache;
@@ -18,6 +19,7 @@ pub struct Scenario<'a> {
     pub chains: &'a [Chain],
     pub router: &'a Router,
     pub memory_bytes: u64,
+    pub disk: Option<&'a Config>,
     /// The number of leading chains that are not counted.
     pub warmup_chain_count: usize,
     /// Whether a lookup of the whole chain precedes each restore.
@@ -32,11 +34,18 @@ pub struct Scenario<'a> {
 pub struct HitCounts {
     pub requested_blocks: u64,
     pub prefix_blocks: u64,
+    /// The requested blocks that an infinite cache would miss.
+    pub first_seen_blocks: u64,
 }
 
 impl HitCounts {
     pub fn compute_hit_rate(self) -> f64 {
         self.prefix_blocks as f64 / self.requested_blocks as f64
+    }
+
+    /// Returns the computed blocks over the first-seen ones. It is NaN if both are 0.
+    pub fn compute_amplification(self) -> f64 {
+        (self.requested_blocks - self.prefix_blocks) as f64 / self.first_seen_blocks as f64
     }
 }
 
@@ -52,6 +61,8 @@ pub struct Counts {
     pub received_bytes: Vec<u64>,
     /// For each node, the prefix blocks at or behind its first block in a chain.
     pub dependent_blocks: Vec<u64>,
+    /// The bytes that all nodes wrote to their disks.
+    pub disk_written_bytes: u64,
 }
 
 impl Counts {
@@ -72,6 +83,10 @@ struct Cluster<'a> {
 }
 
 impl Cluster<'_> {
+    fn count_disk_written_bytes(&self) -> u64 {
+        self.nodes.iter().map(Node::count_disk_written_bytes).sum()
+    }
+
     /// Probes the owners of all `runs`, follows the splits up to the first hole, and locates the prefix.
     fn locate_prefix(&mut self, chain: &Chain, runs: &[Run], kind: UseKind) -> Vec<Location> {
         let mut locations = vec![None; chain.references.len()];
@@ -117,13 +132,15 @@ impl Scenario<'_> {
     /// Restores each chain up to its first hole, and then stores all blocks from the hole on.
     pub fn replay(&self, policy_name: PolicyName) -> Counts {
         let node_count = self.router.node_count;
-        let nodes = (0..node_count).map(|_| Node::new(policy_name, self.memory_bytes)).collect();
+        let nodes = (0..node_count).map(|_| Node::new(policy_name, self.memory_bytes, self.disk)).collect();
         let mut cluster = Cluster { nodes, router: self.router };
         let mut hosts = HashMap::<u64, Vec<HostCache>>::new();
         let mut counts = Counts::default();
         let mut last_chain_indexes = vec![usize::MAX; node_count];
+        let mut warmup_disk_bytes = 0;
         for (chain_index, chain) in self.chains.iter().enumerate() {
             if chain_index == 0 || chain_index == self.warmup_chain_count {
+                warmup_disk_bytes = cluster.count_disk_written_bytes();
                 let zeros = vec![0; node_count];
                 let sent_bytes = vec![zeros.clone(); self.host_cache_sizes.len()];
                 counts = Counts {
@@ -142,10 +159,12 @@ impl Scenario<'_> {
             for hit_counts in [&mut counts.total, window] {
                 hit_counts.requested_blocks += chain.references.len() as u64;
                 hit_counts.prefix_blocks += prefix.len() as u64;
+                hit_counts.first_seen_blocks += chain.first_seen_blocks;
             }
             let create_caches = || self.host_cache_sizes.iter().map(|&size| HostCache::new(size)).collect();
             let caches = hosts.entry(chain.client / self.clients_per_host).or_insert_with(create_caches);
             for (position, &(node, popularity)) in prefix.iter().enumerate() {
+                cluster.nodes[node].load_block(chain, position);
                 if std::mem::replace(&mut last_chain_indexes[node], chain_index) != chain_index {
                     counts.dependent_blocks[node] += (prefix.len() - position) as u64;
                 }
@@ -157,6 +176,6 @@ impl Scenario<'_> {
             }
             cluster.store_suffix(chain, &runs, prefix.len(), &mut counts.received_bytes);
         }
-        counts
+        Counts { disk_written_bytes: cluster.count_disk_written_bytes() - warmup_disk_bytes, ..counts }
     }
 }

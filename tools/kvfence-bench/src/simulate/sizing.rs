@@ -7,10 +7,11 @@ use bytesize::ByteSize;
 use kvfence_core::ring::RunLayout;
 use serde::Serialize;
 
-use super::StreamOptions;
 use super::chains::Router;
 use super::cluster::Scenario;
+use super::disk::DiskFlags;
 use super::node::PolicyName;
+use super::{StreamOptions, compute_measured_seconds};
 
 const NODE_COUNTS: [u16; 22] =
     [1, 2, 3, 4, 6, 8, 10, 12, 16, 20, 24, 32, 40, 48, 64, 80, 96, 128, 192, 256, 384, 480];
@@ -41,9 +42,9 @@ pub struct SizeOptions {
     /// Multiple of the stream's mean rate that the busiest node must carry
     #[arg(long, value_name = "F", default_value_t = 2.0)]
     headroom: f64,
-    /// Required prefix hit rate, as a share of that with unlimited memory
-    #[arg(long, value_name = "F", default_value_t = 0.95)]
-    hit_share: f64,
+    /// Most blocks that engines may compute, over those with an infinite cache
+    #[arg(long, value_name = "F", default_value_t = 1.05)]
+    max_amplification: f64,
     /// CPU seconds that a node needs for each GB without TLS
     #[arg(long, value_name = "F", default_value_t = 0.22)]
     cpu_per_gb: f64,
@@ -53,6 +54,8 @@ pub struct SizeOptions {
     /// Print one JSON object for each combination
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    disk: DiskFlags,
     #[command(flatten)]
     stream: StreamOptions,
 }
@@ -65,7 +68,7 @@ struct Recommendation {
     has_tls: bool,
     /// `None` if no node count suffices.
     cluster: Option<ClusterSize>,
-    /// What the next smaller node count lacks: `memory`, `link` or `cpu`.
+    /// What the next smaller node count lacks: `link`, `cpu`, or `memory`, which includes the disks.
     limit: Option<&'static str>,
 }
 
@@ -73,6 +76,7 @@ struct Recommendation {
 struct ClusterSize {
     node_count: u16,
     run_length: u8,
+    amplification: f64,
     prefix_hit_rate: f64,
     usable_prefix_after_loss: f64,
     /// The busiest link direction at the stream's mean rate.
@@ -85,7 +89,7 @@ impl SizeOptions {
     fn validate(&self) -> anyhow::Result<()> {
         for (flag, value, range) in [
             ("--headroom", self.headroom, 1.0..=1000.0),
-            ("--hit-share", self.hit_share, 0.0..=1.0),
+            ("--max-amplification", self.max_amplification, 1.0..=1000.0),
             ("--cpu-per-gb", self.cpu_per_gb, 0.0..=1000.0),
             ("--tls-cpu-per-gb", self.tls_cpu_per_gb, 0.0..=1000.0),
         ] {
@@ -100,9 +104,9 @@ impl SizeOptions {
     }
 
     /// Returns the resource that `cluster` lacks, if any.
-    fn find_limit(&self, cluster: &ClusterSize, link_gbit: u16, min_hit_rate: f64) -> Option<&'static str> {
+    fn find_limit(&self, cluster: &ClusterSize, link_gbit: u16) -> Option<&'static str> {
         let limits = [
-            ("memory", cluster.prefix_hit_rate < min_hit_rate),
+            ("memory", cluster.amplification > self.max_amplification),
             ("link", cluster.busiest_link_gbit * self.headroom > link_gbit.into()),
             ("cpu", cluster.busiest_node_cores * self.headroom > self.cores.into()),
         ];
@@ -110,24 +114,23 @@ impl SizeOptions {
     }
 }
 
-/// Returns the hit rate with unlimited memory, and the recommendations.
-fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<(f64, Vec<Recommendation>)> {
+fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<Vec<Recommendation>> {
     options.validate()?;
+    let disk = options.disk.create_config(options.memory)?;
     let (chains, warmup_chain_count) = options.stream.load_chains(&[options.memory])?;
-    let seconds = (chains[chains.len() - 1].arrival - chains[warmup_chain_count].arrival).as_secs_f64();
+    let seconds = compute_measured_seconds(&chains, warmup_chain_count);
     ensure!(seconds > 0.0, "all requests after the warm-up have the same arrival time, so they have no rate");
     let host_cache_sizes: Vec<_> = options.host_cache.iter().map(ByteSize::as_u64).collect();
     let scenario = Scenario {
         chains: &chains,
         router: &Router::new(0..1, RunLayout::default()),
         memory_bytes: options.memory.as_u64(),
+        disk: disk.as_ref(),
         warmup_chain_count,
         lookup_first: false,
         host_cache_sizes: &host_cache_sizes,
         clients_per_host: options.clients_per_host,
     };
-    let unlimited = Scenario { memory_bytes: u64::MAX, host_cache_sizes: &[], ..scenario };
-    let max_hit_rate = unlimited.replay(PolicyName::Lru).total.compute_hit_rate();
     let mut recommendations = Vec::new();
     for &link_gbit in &options.link_gbit {
         for &host_cache_bytes in &host_cache_sizes {
@@ -158,23 +161,24 @@ fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<(f64, Vec<Recomme
             let cluster = ClusterSize {
                 node_count,
                 run_length,
+                amplification: counts.total.compute_amplification(),
                 prefix_hit_rate: counts.total.compute_hit_rate(),
                 usable_prefix_after_loss: counts.compute_usable_prefix().0,
                 busiest_link_gbit: compute_max_gb_rate(u64::max) * 8.0,
                 busiest_node_cores: compute_max_gb_rate(u64::saturating_add) * cpu_per_gb,
             };
-            match options.find_limit(&cluster, recommendation.link_gbit, max_hit_rate * options.hit_share) {
+            match options.find_limit(&cluster, recommendation.link_gbit) {
                 None => recommendation.cluster = Some(cluster),
                 limit => recommendation.limit = limit,
             }
         }
     }
-    Ok((max_hit_rate, recommendations))
+    Ok(recommendations)
 }
 
 /// Runs `kvfence-bench size`.
 pub fn run_size(options: &SizeOptions) -> anyhow::Result<ExitCode> {
-    let (max_hit_rate, recommendations) = recommend_clusters(options)?;
+    let recommendations = recommend_clusters(options)?;
     if options.json {
         for recommendation in &recommendations {
             println!("{}", serde_json::to_string(recommendation)?);
@@ -183,22 +187,28 @@ pub fn run_size(options: &SizeOptions) -> anyhow::Result<ExitCode> {
     }
     options.stream.print_seed();
     println!(
-        "Nodes of {} and {} cores, for {} times the mean rate and {:.0}% of the highest prefix hit rate, {max_hit_rate:.3}",
+        "Nodes with {} of memory, {} of disk and {} cores, for {} times the mean rate and an amplification of at most {}",
         options.memory,
+        options.disk.disk.unwrap_or_default(),
         options.cores,
         options.headroom,
-        options.hit_share * 100.0,
+        options.max_amplification,
     );
-    println!("  link                                   run    prefix      usable     busiest node");
-    println!("Gbit/s  host cache  TLS  limit   nodes  length  hit rate  after loss   Gbit/s  cores");
+    println!(
+        "  link                                   run                   prefix      usable     busiest node"
+    );
+    println!(
+        "Gbit/s  host cache  TLS  limit   nodes  length  amplification  hit rate  after loss   Gbit/s  cores"
+    );
     for Recommendation { link_gbit, host_cache_bytes, has_tls, cluster, limit } in recommendations {
         let (host_cache, tls) = (ByteSize(host_cache_bytes).to_string(), if has_tls { "yes" } else { "no" });
         print!("{link_gbit:>6}  {host_cache:<10}  {tls:<3}  {:<6} ", limit.unwrap_or("none"));
         match cluster {
             Some(cluster) => println!(
-                "{:>6} {:>7} {:>9.3} {:>11.3} {:>8.1} {:>6.1}",
+                "{:>6} {:>7} {:>14.3} {:>9.3} {:>11.3} {:>8.1} {:>6.1}",
                 cluster.node_count,
                 cluster.run_length,
+                cluster.amplification,
                 cluster.prefix_hit_rate,
                 cluster.usable_prefix_after_loss,
                 cluster.busiest_link_gbit,
