@@ -33,6 +33,11 @@ impl WriteBudget {
         self.add(new_bytes.try_into().unwrap_or(u64::MAX));
     }
 
+    pub(super) fn limit_burst(&mut self, max_bytes: u64) {
+        self.burst_bytes = self.burst_bytes.min(max_bytes);
+        self.available_bytes = self.available_bytes.min(max_bytes);
+    }
+
     pub(super) fn add(&mut self, byte_count: u64) {
         self.available_bytes = self.available_bytes.saturating_add(byte_count).min(self.burst_bytes);
     }

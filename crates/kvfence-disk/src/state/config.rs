@@ -52,6 +52,8 @@ pub struct Config {
     /// The bytes by which writes may run ahead of that rate. Admission's time constants are multiples of it, so a
     /// trace that is compressed in time behaves like the original if the rate grows by the same factor.
     pub write_burst_bytes: u64,
+    /// The burst shrinks to this at the first reclamation.
+    pub max_burst_bytes_when_full: u64,
     /// The further bytes that new records may take while their drive fills for the first time, and so displace nothing.
     /// That keeps a preload which is far faster than the limit.
     pub first_fill_bytes: u64,
@@ -71,23 +73,28 @@ impl Config {
             index_bytes: (memory_bytes / 32).clamp(MIN_INDEX_BYTES, MAX_INDEX_BYTES),
             write_bytes_per_second: 0,
             write_burst_bytes: 0,
+            max_burst_bytes_when_full: 0,
             first_fill_bytes: 0,
             read_buffer_bytes: memory_bytes / 64,
             seed,
         };
         config.set_write_limit(config.count_capacity_bytes().div_ceil(86_400 / DEFAULT_DRIVE_WRITES_PER_DAY));
-        Self { first_fill_bytes: config.count_capacity_bytes(), ..config }
+        Self {
+            first_fill_bytes: config.count_capacity_bytes(),
+            max_burst_bytes_when_full: u64::MAX,
+            ..config
+        }
     }
 
-    /// Replaces the write limit. Writes may run ahead of it by ten minutes, or by two segments if that is more. What
-    /// exceeds a quarter of the drives is only for the first fill.
+    /// Replaces the write limit, which then covers the first fill too. The burst is ten minutes, and at most a quarter
+    /// of the drives once one is full, but always two segments.
     pub fn set_write_limit(&mut self, bytes_per_second: u64) {
         let segment_bytes = self.drives.iter().map(|drive| drive.segment_bytes).max().unwrap_or(0);
-        let allowed_bytes = bytes_per_second.saturating_mul(BURST_SECONDS);
-        let max_burst_bytes = self.count_capacity_bytes() / MAX_BURST_DIVISOR;
-        self.write_bytes_per_second = bytes_per_second;
-        self.write_burst_bytes = allowed_bytes.min(max_burst_bytes).max(segment_bytes.saturating_mul(2));
-        self.first_fill_bytes = allowed_bytes.saturating_sub(self.write_burst_bytes);
+        let min_burst_bytes = segment_bytes.saturating_mul(2);
+        (self.write_bytes_per_second, self.first_fill_bytes) = (bytes_per_second, 0);
+        self.write_burst_bytes = bytes_per_second.saturating_mul(BURST_SECONDS).max(min_burst_bytes);
+        self.max_burst_bytes_when_full =
+            (self.count_capacity_bytes() / MAX_BURST_DIVISOR).max(min_burst_bytes);
     }
 
     /// Checks every field against its limits.

@@ -36,7 +36,7 @@ impl DiskState {
     ) -> MoveForecast {
         let record_bytes = compute_record_bytes(namespace.block_bytes) as u64;
         self.admission.budget.advance(now);
-        let margin_bytes = pending_bytes + self.config.write_burst_bytes / MOVE_MARGIN_DIVISOR;
+        let margin_bytes = pending_bytes + self.admission.budget.burst_bytes / MOVE_MARGIN_DIVISOR;
         // Moves go from the most recent block to the oldest, so one must not displace another for the quota.
         let held_bytes = self.index.get_usage(&namespace.tenant).record_bytes + pending_bytes;
         let fits_quota =

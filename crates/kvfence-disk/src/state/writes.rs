@@ -181,6 +181,7 @@ impl DiskState {
         let needs_reclamation = self.needs_reclamation(drive_index);
         let drive = &mut self.drives[drive_index];
         if needs_reclamation {
+            self.admission.budget.limit_burst(self.config.max_burst_bytes_when_full);
             drive.reclamation.plan(&mut drive.log, &self.index, &mut self.admission);
         }
         if !drive.reclamation.removals.is_empty() {

@@ -74,7 +74,7 @@ fn create_tenant(name: &'static str, blocks_per_step: u64, is_reusing: bool) -> 
 }
 
 #[test]
-fn the_first_fill_is_free_by_default_and_otherwise_within_ten_minutes_of_the_limit() {
+fn the_first_fill_is_free_by_default_and_a_full_drive_has_a_smaller_burst() {
     let mut config = Config::new(create_config(100, 10).drives, 1 << 30, 7);
     let count_written_blocks = |config: &Config| {
         let fixture = &mut Fixture::new(config.clone());
@@ -88,7 +88,7 @@ fn the_first_fill_is_free_by_default_and_otherwise_within_ten_minutes_of_the_lim
     config.set_write_limit(1 << 30);
     assert!((1115..=1250).contains(&count_written_blocks(&config)), "the burst is a quarter of the drive");
     config.set_write_limit(BLOCK_BYTES);
-    assert!((475..=600).contains(&count_written_blocks(&config)));
+    assert!((300..=600).contains(&count_written_blocks(&config)));
 }
 
 #[test]

@@ -55,6 +55,7 @@ impl Model {
         let create_layout = |_| create_config(rng.random_range(3..14), rng.random_range(3..12)).drives[0];
         let config = Config {
             first_fill_bytes: 0,
+            max_burst_bytes_when_full: u64::MAX,
             drives: (0..1 + seed % 2).map(create_layout).collect(),
             index_bytes: rng.random_range(17_000..60_000),
             write_bytes_per_second: rng.random_range(10..400) * BLOCK_BYTES,
