@@ -18,8 +18,10 @@ use crate::worker::{create_bound_command, write_message};
 
 /// extstore has no direct I/O, so the page cache would add to its memory. Its files' pages are dropped this often.
 const PAGE_CACHE_DROP_INTERVAL: Duration = Duration::from_millis(100);
-/// Every item is written at once, so that eviction from memory loses none. `journal/disk-retention.md` compares others.
-const EXTSTORE_OPTIONS: &str = "ext_page_size=8,ext_wbuf_size=4,ext_threads=8,ext_item_age=0,ext_max_sleep=1000,slab_automove_freeratio=0.1";
+/// Every item is written at once, so that eviction from memory loses none. By default, compaction keeps a quarter
+/// of the file free.
+const EXTSTORE_OPTIONS: &str = "ext_page_size=8,ext_wbuf_size=4,ext_threads=8,ext_item_age=0,ext_max_sleep=1000,\
+    ext_compact_under=2,ext_drop_under=2,slab_automove_freeratio=0.1";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
