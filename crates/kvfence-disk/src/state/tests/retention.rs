@@ -38,3 +38,22 @@ fn the_head_of_a_stream_without_writes_is_reclaimed() {
     fixture.store_blocks("c", 0..6 * STEPS_PER_FILL);
     assert_eq!(fixture.list_records("a", 0..*step), []);
 }
+
+/// A hundredth of one of 48 nodes with 7.68 TB and the default limit: of 2,000 prompts of 80 blocks, and of 4,000
+/// first-seen blocks a second.
+#[test]
+fn a_preload_outlasts_an_hour_of_peak_writes_on_a_full_drive() {
+    let fixture = &mut Fixture::new(Config::new(create_config(366, 100).drives, 1 << 30, 7));
+    let store_peak_blocks = |fixture: &mut Fixture, numbers: std::ops::Range<u64>| {
+        for number in numbers {
+            fixture.advance_time(Duration::from_millis(1200));
+            fixture.offer(&Block::new("chat", number));
+            fixture.run_writes();
+        }
+    };
+    store_peak_blocks(fixture, 0..40_000);
+    fixture.store_blocks("prompts", 0..34);
+    store_peak_blocks(fixture, 40_000..43_000);
+    assert!(fixture.state.get_counters().evicted_blocks > 3000);
+    assert_eq!(fixture.list_records("prompts", 0..34).len(), 34);
+}
