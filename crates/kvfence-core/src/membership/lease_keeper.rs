@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::peer::{PeerCall, PeerRequest};
-use super::promise::find_quorum_time;
+use super::promise::{find_quorum_time, get_vote_quorum};
 use super::timing::{MAX_MEMBER_TIMEOUT, Timing};
 use crate::lease::subtract_drift_margin;
 use crate::ring::{Epoch, Member};
@@ -90,6 +90,13 @@ impl LeaseKeeper {
     /// then ends all of their epochs, so it leaves neither a voter nor a witness.
     pub fn confirm_revision(&mut self, revision: u64) {
         self.lists.retain(|list| list.replacement.is_none_or(|(replaced, _)| revision < replaced));
+    }
+
+    /// Whether a replaced list has so few removers with `is_member` that they are no promise quorum.
+    pub fn has_list_without_quorum(&self, is_member: impl Fn(u64) -> bool) -> bool {
+        self.lists.iter().filter_map(|list| list.removers.as_ref()).any(|removers| {
+            removers.iter().filter(|remover| !is_member(**remover)).count() >= get_vote_quorum(removers.len())
+        })
     }
 
     /// Returns the time of the next promise requests, unless a heartbeat renews the lease before it.

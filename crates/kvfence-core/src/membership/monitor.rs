@@ -149,6 +149,11 @@ impl Monitor {
         Some(&self.peers.get(&incarnation)?.heartbeat.as_ref()?.value)
     }
 
+    /// Whether the last result had the heartbeat key of `incarnation`.
+    pub fn is_current(&self, incarnation: u64) -> bool {
+        self.peers.get(&incarnation).is_some_and(|peer| peer.is_current)
+    }
+
     /// Whether the last result showed `incarnation` without a heartbeat for at least `duration`.
     pub fn is_silent(&self, incarnation: u64, duration: Duration, now: Timestamp) -> bool {
         self.peers
@@ -189,19 +194,16 @@ impl Monitor {
 
     /// Returns the first time after `now` at which a record of the last result will have been silent for long enough.
     pub fn find_next_removal_time(&self, cache: &RingCache, now: Timestamp) -> Option<Timestamp> {
+        let silence = compute_removal_silence(cache.find_longest_member_timeout());
         let times =
-            self.peers.iter().filter(|(_, peer)| peer.is_current).filter_map(|(incarnation, peer)| {
-                Some(
-                    peer.silent_since
-                        + compute_removal_silence(
-                            cache.find_record(*incarnation)?.registration.member_timeout,
-                        ),
-                )
-            });
+            self.peers.values().filter(|peer| peer.is_current).map(|peer| peer.silent_since + silence);
         times.filter(|time| now < *time).min()
     }
 
     /// Returns the steps that are safe at `now` for the records in the last result. `nonce` must be random.
+    ///
+    /// All records are timed by the ring's longest member timeout, because a remover reads heartbeats and checks addresses
+    /// at its own pace. With a shorter one it could vote before a check has shown a revert, or find the record already lost.
     pub fn plan_removals(
         &self,
         cache: &RingCache,
@@ -209,11 +211,10 @@ impl Monitor {
         nonce: u64,
         now: Timestamp,
     ) -> Vec<Removal> {
-        let mut removals = Vec::new();
+        let (mut removals, timeout) = (Vec::new(), cache.find_longest_member_timeout());
         for (incarnation, peer) in self.peers.iter().filter(|(_, peer)| peer.is_current) {
             let Some(record) = cache.find_record(*incarnation) else { continue };
-            let (silence, timeout) =
-                (now.duration_since(peer.silent_since), record.registration.member_timeout);
+            let silence = now.duration_since(peer.silent_since);
             if silence < compute_removal_silence(timeout) {
                 continue;
             }
@@ -289,7 +290,7 @@ impl SilentRecord<'_> {
                 is_deletion: false,
             });
         }
-        (!self.record.is_lost && self.silence >= registration.member_timeout * 4 / 3)
+        (!self.record.is_lost && self.silence >= self.cache.find_longest_member_timeout() * 4 / 3)
             .then(|| self.build_move_to_lost(heartbeat))
     }
 

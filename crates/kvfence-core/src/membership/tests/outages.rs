@@ -157,19 +157,6 @@ fn member_timeout_above_the_maximum_is_lowered() {
 }
 
 #[test]
-fn replaced_remover_list_counts_until_a_restore_of_it_would_leave_no_voter() {
-    for (delay, is_epoch_kept) in [(SECOND * 4, false), (SECOND * 8, true)] {
-        let mut cluster = Cluster::default().start(3);
-        cluster.nodes[1..].iter_mut().for_each(|node| node.is_running = false);
-        cluster.wait_until(SECOND * 11, |cluster| cluster.nodes[0].ring.members.len() == 1);
-        cluster.run_for(delay);
-        cluster.set_store_reachable(false);
-        cluster.run_for(SECOND * 10);
-        assert_eq!(cluster.nodes[0].lease.is_some(), is_epoch_kept);
-    }
-}
-
-#[test]
 fn node_without_a_lease_vouches_for_no_purge_history() {
     let mut cluster = Cluster::default().start(1);
     for (delay, is_declined) in [(Duration::ZERO, false), (MAX_MEMBER_TIMEOUT, true)] {

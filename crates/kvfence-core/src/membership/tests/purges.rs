@@ -191,3 +191,36 @@ fn log_keeps_the_last_purges_and_a_dropped_one_still_takes_effect() {
         assert_eq!(history.is_purged_after(PurgePosition::default(), &namespace), None);
     }
 }
+
+/// Returns whether state from before `round_count` times 32 purges of another tenant is accepted after a restart of all nodes.
+fn accepts_state_after_restart(round_count: usize) -> bool {
+    let timing = Timing { member_timeout: SECOND * 3 / 10, ..Timing::default() };
+    let mut cluster = Cluster { timing, ..Cluster::create_new() }.start(1);
+    let (state_time, ring_revision) = (cluster.now, Some(cluster.read_ring().version.revision));
+    for round in 0..round_count as u64 {
+        let now = cluster.now;
+        (0..32).for_each(|index| {
+            cluster.access_machine(0).start_purge(index, create_request(round * 32 + index, false), now)
+        });
+        cluster.wait_until(SECOND * 2, |cluster| cluster.nodes[0].answers.len() == 32);
+        cluster.nodes[0].answers.clear();
+    }
+    cluster.nodes[0].is_running = false;
+    let cluster = cluster.start(1);
+    let namespace = Namespace { tenant: "unpurged".into(), model_version: "v1".into(), block_bytes: 1 };
+    let state = EarlierState { age: cluster.now.duration_since(state_time), ring_revision };
+    cluster.nodes[1]
+        .history
+        .describe_last_purge(&namespace, cluster.now)
+        .admits_write(Duration::ZERO, Some(state))
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn purges_of_one_other_tenant_refuse_no_state_after_a_restart_of_all_nodes() {
+    assert!(accepts_state_after_restart(1));
+    assert!(
+        accepts_state_after_restart(MAX_RETAINED_PURGE_COUNT / 32 + 1),
+        "known issue: the state is refused"
+    );
+}

@@ -83,6 +83,13 @@ impl Member {
         self.standing.age_rank == 0 && self.standing.has_transition
     }
 
+    /// Whether the member could not survive an outage until it has retired a list of removers that have left the ring.
+    fn must_retire_list(&self) -> bool {
+        self.lease.has_list_without_quorum(|remover| {
+            self.view.cache.find_record(remover).is_some_and(|record| !record.is_lost)
+        })
+    }
+
     fn find_new_progress(&self) -> Option<Progress> {
         self.computed_progress.filter(|progress| *progress != self.stored_progress)
     }
@@ -138,7 +145,7 @@ impl Member {
         );
 
         let dependents = self.view.monitor.iterate_dependents(incarnation).take(MAX_DEPENDENT_COUNT);
-        let reads_all = self.aggregates_progress() || self.needs_all_heartbeats();
+        let reads_all = self.aggregates_progress() || self.needs_all_heartbeats() || self.must_retire_list();
         let view = self.view.plan_reads(
             BTreeSet::from_iter(dependents.chain([incarnation])),
             reads_all,
@@ -218,11 +225,13 @@ impl Member {
         }
         self.schedule.removal_at = self.view.monitor.find_next_removal_time(&self.view.cache, now);
         self.stored_progress = snapshot.progress;
-        self.lease.confirm_revision(snapshot.progress.heartbeat_revision);
+        let progress = self.compute_progress();
+        for each in progress.into_iter().chain([snapshot.progress]) {
+            self.lease.confirm_revision(each.heartbeat_revision);
+        }
         let has_all_heartbeats =
             reads.view.heartbeats == HeartbeatSelection::All && self.view.cache.is_current();
-        self.computed_progress =
-            (has_all_heartbeats && self.aggregates_progress()).then(|| self.compute_progress()).flatten();
+        self.computed_progress = progress.filter(|_| has_all_heartbeats && self.aggregates_progress());
         self.calls.record_counts(&reads.counted_purges, &snapshot.purge_counts);
         self.advance_purges(has_all_heartbeats, process, now);
         self.complete_renewal(sent_at, process, now);
@@ -303,8 +312,15 @@ impl Member {
         rank(&others) > rank(&sharing)
     }
 
+    /// Returns the lowest progress, if the last result had all members' heartbeats. In a ring of up to 9, each result has.
     fn compute_progress(&self) -> Option<Progress> {
-        find_lowest_progress(self.view.cache.get_ring().members.iter().map(|member| {
+        let members = &self.view.cache.get_ring().members;
+        if !self.view.cache.is_current()
+            || !members.iter().all(|member| self.view.monitor.is_current(member.epoch.incarnation))
+        {
+            return None;
+        }
+        find_lowest_progress(members.iter().map(|member| {
             let heartbeat = self.view.monitor.find_heartbeat(member.epoch.incarnation);
             (member.epoch.revision, heartbeat.map(|heartbeat| heartbeat.progress).unwrap_or_default())
         }))
