@@ -87,6 +87,8 @@ pub struct RingVersion {
     pub revision: u64,
     /// The store revision at which a member last registered, changed its state or left the list.
     pub member_revision: u64,
+    /// A random number of the last change. A restored store can issue both revisions again, but not this.
+    pub nonce: u64,
 }
 
 impl RingVersion {

@@ -89,9 +89,7 @@ fn client_gives_up_an_undone_ring_at_once() {
     }
 }
 
-/// Until a request to that node stalls, the client takes the other nodes as behind.
 #[test]
-#[should_panic(expected = "known issue")]
 fn client_gives_up_an_undone_ring_before_it_notices_that_its_source_is_paused() {
     for token in 0..PROMPT_COUNT {
         let (mut cluster, group) = undo_ring_with(token.into(), |host| Fault::Pause(host, HOUR));
@@ -99,7 +97,7 @@ fn client_gives_up_an_undone_ring_before_it_notices_that_its_source_is_paused() 
         let [count, expected] = [group, new_group].map(|group| {
             cluster.world.run_call(group, Operation::Restore, create_keys(token)).successful_blocks
         });
-        assert!(count >= expected, "known issue: a block of a member is a miss");
+        assert!(count >= expected, "a block of a member is a miss");
     }
 }
 

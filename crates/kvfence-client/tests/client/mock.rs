@@ -170,6 +170,7 @@ fn create_ring(address: &str, epoch: Epoch) -> Arc<Ring> {
             generation: epoch.generation,
             revision: epoch.revision,
             member_revision: epoch.revision,
+            nonce: 0,
         },
         members: vec![Member {
             name: "mock".into(),

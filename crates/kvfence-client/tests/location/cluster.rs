@@ -48,7 +48,7 @@ pub fn create_ring(revision: u64, states: &[MemberState]) -> Arc<Ring> {
         weight: 1,
         state,
     };
-    let version = RingVersion { generation: GENERATION, revision, member_revision: revision };
+    let version = RingVersion { generation: GENERATION, revision, member_revision: revision, nonce: 0 };
     Arc::new(Ring { version, members: (0..).zip(states).map(create_member).collect(), ..Ring::default() })
 }
 

@@ -130,6 +130,7 @@ impl RingCache {
             generation,
             revision,
             member_revision: self.member_revision,
+            nonce: version.value,
         }));
         (self.version, self.is_current) = (Some(version.clone()), true);
         true

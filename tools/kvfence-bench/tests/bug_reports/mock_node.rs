@@ -86,6 +86,7 @@ fn create_ring(address: &str, epoch: Epoch) -> Arc<Ring> {
         generation: epoch.generation,
         revision: epoch.revision,
         member_revision: epoch.revision,
+        nonce: 0,
     };
     Arc::new(Ring { version, members, ..Ring::default() })
 }

@@ -33,13 +33,8 @@ impl State {
         self.process_event(now, |state| {
             let Some((node, _)) = state.context.pool.find_open(id) else { return };
             state.context.history.record_report(state.context.pool.get_epoch(node), response.ring_version);
-            let health = &state.context.health;
-            state
-                .context
-                .discovery
-                .check_reporters(response.ring_version, |node| health.find_failure(node).is_some());
             let has_newer_ring = state.context.view.is_older_than(response.ring_version)
-                || state.context.discovery.may_be_undone(response.ring_version, now);
+                || state.context.discovery.may_lack_member(response.ring_version, now);
             let responder = Responder { node, has_newer_ring };
             if let Reply::LinkRate { recent_rate, limit } = response.reply {
                 state.handle_link_rate(node, recent_rate, limit);

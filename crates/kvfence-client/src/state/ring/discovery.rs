@@ -5,7 +5,8 @@
 //! generation may also be another cluster that has inherited a member's address, so only a seed can introduce it.
 //!
 //! A restore that undoes only what stopped nodes have read ends neither the generation nor an epoch. So once no node
-//! reports the current version any more, a member with an earlier one counts as being of another history.
+//! reports the current version any more, a member with an earlier one counts as being of another history. That takes a lease,
+//! unless the ring may lack a node with blocks before then.
 //!
 //! A new client takes the first ring that it gets. If that is stale, the nodes' answers show it, and calls wait for
 //! the newer one.
@@ -90,8 +91,6 @@ pub(in crate::state) struct Discovery {
     reported_at: Timestamp,
     /// The members that have reported it.
     reporters: BTreeSet<NodeId>,
-    /// Whether all of those have failed since.
-    is_report_withdrawn: bool,
     /// Whether a member with a lease has ever answered.
     was_confirmed: bool,
     attempt: Option<Attempt>,
@@ -116,7 +115,6 @@ impl Discovery {
             ring: Arc::default(),
             reported_at: now,
             reporters: BTreeSet::new(),
-            is_report_withdrawn: false,
             was_confirmed: false,
             attempt: None,
             attempt_id: 0,
@@ -175,29 +173,33 @@ impl Discovery {
 
     fn record_report(&mut self, version: RingVersion, now: Timestamp) {
         if version == self.ring.version {
-            (self.reported_at, self.is_report_withdrawn) = (now, false);
+            self.reported_at = now;
         }
     }
 
-    /// Checks whether the members that have reported the current ring have failed, if a node has another `version`.
-    /// Only a ring with lost epochs can lack a node that has blocks, so any other stays until its report is old.
-    pub(in crate::state) fn check_reporters(
-        &mut self,
-        version: RingVersion,
-        has_failed: impl Fn(NodeId) -> bool,
-    ) {
-        self.is_report_withdrawn |= version != self.ring.version
-            && !self.ring.lost_epochs.is_empty()
-            && !self.reporters.is_empty()
-            && self.reporters.iter().all(|node| has_failed(*node));
+    /// Whether a restore that undoes the ring can give blocks to a node outside it within a lease. A lost node can be a member
+    /// again. A join waits for the removal of the ring's source, unless the restore has undone that node's registration.
+    fn is_at_risk(&self) -> bool {
+        let Ring { version, members, lost_epochs, .. } = &*self.ring;
+        !lost_epochs.is_empty()
+            || members.iter().any(|member| member.epoch.revision == version.member_revision)
+    }
+
+    /// Whether a node with `version` may have a member that the current ring lacks because a restore has undone it.
+    pub(in crate::state) fn may_lack_member(&self, version: RingVersion, now: Timestamp) -> bool {
+        let known = self.ring.version;
+        let has_other_members =
+            version != RingVersion::default() && version.member_revision != known.member_revision;
+        self.may_be_undone(version, now) || has_other_members && self.is_at_risk()
     }
 
     /// Whether a node's earlier `version` suggests that a restore has undone the current ring. A member that reaches the
     /// store reads each version within a lease. If none does, an earlier ring is as safe as it is for a new client.
-    pub(in crate::state) fn may_be_undone(&self, version: RingVersion, now: Timestamp) -> bool {
-        version != self.ring.version
-            && !self.may_precede(version)
-            && (self.is_report_withdrawn || now >= self.reported_at + MAX_MEMBER_TIMEOUT)
+    fn may_be_undone(&self, version: RingVersion, now: Timestamp) -> bool {
+        let timeout = if self.is_at_risk() { CONFIRMATION_TIMEOUT } else { MAX_MEMBER_TIMEOUT };
+        let known = self.ring.version;
+        let is_reissued = version.revision == known.revision && version.nonce != known.nonce;
+        version != known && !self.may_precede(version) && (is_reissued || now >= self.reported_at + timeout)
     }
 
     fn may_be_replaced_by(&self, version: RingVersion, now: Timestamp) -> bool {
@@ -267,6 +269,10 @@ impl Discovery {
 
     fn create_attempt(&mut self, now: Timestamp) -> Attempt {
         let hint = self.hint.take();
+        // Most members may still have an earlier version, so those that can confirm the current one come first.
+        let reporter_count =
+            hint.filter(|(_, version)| !self.may_precede(*version)).map_or(0, |_| MEMBER_SAMPLE_SIZE);
+        let reporters = self.reporters.iter().copied().map(Some).take(reporter_count);
         let members = std::iter::repeat_n(None, MEMBER_SAMPLE_SIZE.min(self.ring.members.len()));
         let mut seeds: Vec<_> = (0..self.seed_count).map(Source::Seed).collect();
         seeds.shuffle(&mut self.random);
@@ -275,6 +281,7 @@ impl Discovery {
             sources: hint
                 .map(|(node, _)| Some(node))
                 .into_iter()
+                .chain(reporters)
                 .chain(members)
                 .map(Source::Member)
                 .chain(seeds)
@@ -309,11 +316,7 @@ impl Discovery {
             self.record_report(ring.version, now);
             self.was_confirmed |= confirming_epoch.is_some_and(|epoch| self.ring.contains_epoch(&epoch));
         }
-        // The restored store may also have issued the same version again.
-        let is_undone = offer.is_some_and(|RingOffer { ring, .. }| {
-            self.may_be_undone(ring.version, now)
-                || ring.version == self.ring.version && ring.members != self.ring.members
-        });
+        let is_undone = offer.is_some_and(|offer| self.may_be_undone(offer.ring.version, now));
         let Some(attempt) = self.attempt.as_mut().filter(|_| self.attempt_id == attempt_id) else { return };
         attempt.unanswered_count -= 1;
         (attempt.next_request_at, self.wakes_at) = (now, now);
@@ -327,7 +330,12 @@ impl Discovery {
                         version.generation == known.generation && version.revision > known.revision
                     };
                     if !attempt.announced_version.is_some_and(is_newer) {
-                        self.attempted_version = attempt.announced_version.or(self.attempted_version);
+                        // An earlier version is announced again only once this confirmation is old.
+                        let is_foreign = |version: &RingVersion| {
+                            version.generation != known.generation || version.revision == known.revision
+                        };
+                        self.attempted_version =
+                            attempt.announced_version.filter(is_foreign).or(self.attempted_version);
                         return self.end_attempt(None, now);
                     }
                     attempt.sources.clear();
@@ -349,7 +357,7 @@ impl Discovery {
     }
 
     fn take_ring(&mut self, ring: Arc<Ring>, now: Timestamp) {
-        (self.ring, self.reported_at, self.is_report_withdrawn) = (ring.clone(), now, false);
+        (self.ring, self.reported_at) = (ring.clone(), now);
         self.reporters.clear();
         self.events.push_back(DiscoveryEvent::RingChanged(ring));
     }
@@ -379,20 +387,4 @@ impl Discovery {
 }
 
 #[cfg(test)]
-mod tests {
-    use kvfence_core::ring::Generation;
-
-    use super::*;
-
-    #[test]
-    fn node_without_a_ring_does_not_put_the_client_behind() {
-        let (node, now) = (NodeId(0), Timestamp::ZERO);
-        let version = RingVersion { generation: Generation([1; 16]), revision: 1, member_revision: 1 };
-        let mut discovery = Discovery::new(1, 0, now);
-        discovery.take_ring(Arc::new(Ring { version, ..Ring::default() }), now);
-        discovery.observe_version(node, RingVersion::default(), now);
-        assert!(!discovery.is_behind());
-        discovery.observe_version(node, RingVersion { generation: Generation([2; 16]), ..version }, now);
-        assert!(discovery.is_behind());
-    }
-}
+mod tests;

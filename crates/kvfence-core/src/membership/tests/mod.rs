@@ -1,6 +1,7 @@
 //! Cases that the random schedules of the simulation are unlikely to reach, or do not measure.
 
 mod cluster;
+mod copies;
 mod member_states;
 mod missing_removers;
 mod outages;

@@ -476,7 +476,8 @@ async fn connections_are_bounded_and_notified_of_ring_changes() {
     }
     assert!(node.try_connect(Claims::UNRESTRICTED).await.is_err());
     assert_eq!(node.node.state().metrics().collect_connection_errors()["connection_limit"], 1);
-    let ring_version = RingVersion { generation: EPOCH.generation, revision: 7, member_revision: 7 };
+    let ring_version =
+        RingVersion { generation: EPOCH.generation, revision: 7, member_revision: 7, nonce: 0 };
     node.node.set_ring(Arc::new(Ring { version: ring_version, ..Ring::default() }));
     for client in &mut clients {
         let frame = client.0.receiver.receive::<Response>().await.unwrap();
@@ -499,7 +500,7 @@ async fn a_ring_change_during_the_handshake_is_announced() {
         tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut node_writer).await });
         // The node's challenge has arrived, and the client cannot have answered it.
         node_reader.peek(&mut [0]).await.unwrap();
-        let version = RingVersion { generation: EPOCH.generation, revision: 7, member_revision: 7 };
+        let version = RingVersion { generation: EPOCH.generation, revision: 7, member_revision: 7, nonce: 0 };
         node.node.set_ring(Arc::new(Ring { version, ..Ring::default() }));
         tokio::io::copy(&mut node_reader, &mut client_writer).await
     });

@@ -1,0 +1,65 @@
+//! Reverts and copies of the store, which close no connection.
+
+use super::cluster::{Cluster, SECOND, create_request};
+use crate::membership::{MIN_MEMBER_TIMEOUT, Timing};
+use crate::purge::PurgeReply;
+
+/// The revert undoes all heartbeats of the second node between two of the first one's.
+#[test]
+fn revert_removes_no_node_during_its_lease_if_its_remover_has_a_longer_member_timeout() {
+    let timeouts = [MIN_MEMBER_TIMEOUT, SECOND, SECOND * 2, SECOND * 6];
+    for (member_timeout, delay) in
+        timeouts.into_iter().flat_map(|each| (0..3).map(move |delay| (each, delay)))
+    {
+        let mut cluster = Cluster::default().start(1);
+        cluster.timing = Timing { member_timeout, ..Timing::default() };
+        let mut cluster = cluster.start(1);
+        cluster.run_for(SECOND * delay);
+        let heartbeat_count = cluster.get_statistics(0).heartbeat_count;
+        cluster.wait_until(SECOND * 2, |cluster| cluster.get_statistics(0).heartbeat_count > heartbeat_count);
+        let (snapshot, epoch) = (cluster.store.clone(), cluster.nodes[1].lease.unwrap().epoch);
+        cluster.run_for(SECOND * 95 / 100);
+        (cluster.store, cluster.nodes[1].reaches_store) = (snapshot, false);
+        cluster.wait_until(SECOND * 7, |cluster| {
+            let is_serving = cluster.list_serving_epochs().contains(&epoch);
+            let is_removed = cluster.read_rings().iter().any(|ring| {
+                ring.version.generation == epoch.generation
+                    && !ring.contains_epoch(&epoch)
+                    && !ring.lost_epochs.contains(&epoch)
+            });
+            assert!(!(is_serving && is_removed), "a removed node with {member_timeout:?} has a lease");
+            !is_serving
+        });
+    }
+}
+
+#[test]
+fn two_histories_of_the_store_give_different_rings_different_versions() {
+    let [first, second] = [1, 2].map(|running_index| {
+        let mut cluster = Cluster::default().start(1);
+        cluster.add_nodes(2);
+        cluster.nodes[3 - running_index].is_running = false;
+        cluster.wait_until(SECOND, |cluster| cluster.read_ring().members.len() == 2);
+        cluster.read_ring()
+    });
+    let [first_revisions, second_revisions] = [first.version, second.version]
+        .map(|version| (version.generation, version.revision, version.member_revision));
+    assert!(first_revisions == second_revisions && first.members != second.members);
+    assert_ne!(first.version, second.version);
+}
+
+/// The nodes have each other's addresses, so they could notice that a former member serves in another generation.
+#[test]
+#[should_panic(expected = "known issue")]
+fn purge_does_not_return_while_a_former_member_serves_on_a_copy_of_the_store() {
+    let mut cluster = Cluster::default().start(2);
+    cluster.nodes[0].second_store = Some(cluster.store.clone());
+    cluster.run_for(SECOND * 30);
+    let (request, end_time) = (create_request(1, false), cluster.now + SECOND * 330);
+    while cluster.now < end_time {
+        let has_returned = matches!(cluster.call_purge(1, &request), Ok(PurgeReply::Complete { .. }));
+        let has_missed_purge = cluster.nodes[0].lease.is_some() && cluster.get_statistics(0).purge_count == 0;
+        assert!(!(has_returned && has_missed_purge), "known issue: a node has missed the purge");
+        cluster.run_for(SECOND);
+    }
+}
