@@ -33,5 +33,4 @@ Only a set of all members avoids that, and needs N² promise requests a second i
 
 ## What the proof does not cover
 
-A replaced remover list counts for 6 s more, also if its missing members were removed and not lost. So half of a ring, such as one node of two, still counts as missing for 7 s after its removal.
-Those epochs have ended and cannot vote, but after a restore their processes could still leave with a final vote, and a snapshot may have their earlier votes. A rule that excludes both needs a new model, so this remains a known issue.
+It covers removers that failed under 5 s before the outage, or during it. A removal takes longer, and so does the retirement of the old list. [The check](quorum-check.md) has those times.

@@ -26,10 +26,9 @@ Each case has two runs with equal inputs for every deciding process, and the man
 
 **A revert, and a node that reaches no remover.** Its heartbeat at 0 s is followed by a pause, and by one at 5 s. The store is reverted to just before that one, between two heartbeats of the others, and the node is then cut off from everyone.
 The others have the inputs of a crash at 0 s, and must remove it by 9 s. The node has the inputs of a pause and a later partition of under 5 s each, and must keep its lease until 10.5 s. A purge still outlasts that lease.
-Checks at a remover's own, longer interval can also come too late for a node with a shorter member timeout. That is not proven, and has no test.
 
 **Two copies whose nodes do not reach each other.** Each half has the inputs of a crash of the other, and must serve and complete purges. Once each has removed the other, they have no further contact.
-Halves that have ended the generation form two rings. Each then has the inputs of an operator who has split a cluster in two, and both must serve.
+Halves that have ended the generation also form two rings. [The check](quorum-check.md) refuted the argument that they must.
 
 **Two restores within 6 s.** W is a witness. The store is restored to a snapshot from before W's join, and X joins and becomes `Active`. After 3 s, in which W has not reached it, the store is restored to its latest state, and X is cut off from it.
 W has the inputs of a restart of etcd of 3 s, after which a purge must return in 9 s. X has the inputs of a start on a restarted etcd, after which it must be ready in about 2 s, and of an outage, through which it must serve.
