@@ -14,6 +14,7 @@ An independent check of [the removal quorum](removal-quorum.md) and of [reverts 
 
 **No false end of a generation was found.** A reported number was read from the store, a heartbeat is a write and so passes through the log also on a follower or proxy,
 and it is compared only with reports that arrived before it was sent. Votes keep the number, and a delayed heartbeat fails its condition.
+400 seeds of `stable_generation.rs` kept their generation.
 
 **The quorums intersect while the removers change.** Each list that a restore can bring back needs its own promise quorum, and the votes are stored with the list that they count for.
 
@@ -62,7 +63,19 @@ Up to 4 never do. On the in-memory store, a purge that starts with the crash of 
 
 ## Real processes
 
-REAL
+etcd 3.4.23, one network namespace for each node, and a client whose calls are recorded and checked. 11 scenarios ran before the fixes and 17 after them, with 740,000 hits.
+None had wrong bytes, a hit after a purge, a hit from a removed epoch or a late call. No real etcd was reverted without closing its connections.
+
+| Scenario | Result |
+|---|---|
+| 130 s of paused, slow and restarted members of three, a gRPC proxy, paused and isolated nodes; then a rolling restart. Rings of 3 and 10. | The generation stayed in all four runs. In one, two nodes that used only a killed member of etcd were fenced. |
+| A crash of 1 of 2, 1 of 3, and 4 of 10, with a purge | Removed after 6.2 to 7.1 s. The purge returned after 14.6 to 15.5 s. |
+| An outage 2 s after the removal of half of a ring of 2 or 4 | All blocks were lost before the fix, and none after it. |
+| A join and a drain 0.25 s before an outage | Rings of 3, 4 and 10 kept their epochs. In a ring of 2 the other node stopped; with 2 s, after the fix, it did not. |
+| One of three nodes moves to a copy of etcd | Both copies ended the generation. In a second run the node was cut off for a whole lease first, and only its copy did. |
+| Restores, hidden rings, random faults and the loss of a third, from the earlier check | Passed |
+
+`--old-nodes-stopped` covers only members that were lost before the purge was recorded. One that was lost just after it delayed a purge by 5 minutes; the command says to repeat it.
 
 ## The changed fault tests
 
