@@ -52,3 +52,19 @@ In `links --nodes 4`, with two seeds, host caches served 0.90 and 0.86 of `tellw
 
 A test counts the three reads. The CPU time of finding and reading 32 KiB did not fall (13.4 and 15.4 µs before, 14.6 and 15.5 after): the digest and the namespace's hash cost
 what the reread and `getpid` did. The saved lookup and write are not in that figure, and were not timed.
+
+## On 32 idle cores
+
+`kvfence-bench compare --system kvfence --measure read --host-cache SIZE`, with blocks of 2 MiB on AMD EPYC cores. Each cell has three seeds, as a ratio to the same build without a cache (45 to 50 GB/s).
+The first two rows alternated, with steps of 1.5 s. The others are from another machine, with steps of 3 s.
+
+| | 2 GiB | 16 GiB, still filling | p99 at 20 GB/s with 2 GiB, ms (32 to 52 without a cache) |
+|---|---|---|---|
+| Before | 0.83, 0.50, 0.59 | 0.52, 0.45, 0.72 | 55, 754, 823 |
+| Now | 0.88, 0.89, 0.89 | 0.86, 0.86, 0.87 | 50, 55, 69 |
+| Now, longer steps | 0.98, 1.00, 0.87 | 0.95, 0.96, 0.90 | |
+| A 128th of the cores instead of a 32nd | 0.92, 1.01, 0.95 | 0.95, 0.96, 0.95 | |
+| A 4,096th, which admits almost nothing | 0.97, 1.03, 1.00 | 1.00, 1.03, 1.03 | |
+
+The collapse is gone, and the goal of 0.95 is missed in the worst seed. The last row shows that admission causes the rest, and not the lookups. A 128th gains less than the noise between two runs
+without a cache (up to 10%), and would fill the cache of a small busy process four times more slowly, so the share stays.
