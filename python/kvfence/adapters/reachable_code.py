@@ -4,7 +4,9 @@ The search reads bytecode and runs nothing. Each name in a function is looked up
 the Python modules found that way, and in every class found so far, because a receiver's type is unknown.
 """
 
+import dis
 import functools
+import importlib.util
 import inspect
 import sys
 from collections.abc import Callable, Iterable, Iterator
@@ -115,13 +117,17 @@ class ReachableCode:
             if function not in self._functions:
                 self._functions.add(function)
                 module_name = function.__globals__.get("__name__", "")
+                # The frameworks import optional packages in branches that may not run.
+                imported_modules = []
                 if self._is_patch_module(module_name):
                     name = f"{module_name}.{function.__code__.co_qualname}"
                     self._record_data(name, functools.partial(list_function_values, function))
+                    imported_modules = list(_iterate_imports(function))
                 if _is_transparent(module_name):
-                    names = set(_iterate_names(function.__code__))
+                    names = {name for code in _iterate_code(function.__code__) for name in code.co_names}
                     self._names |= names
-                    self._search_module(function.__globals__, names, set())
+                    for namespace in (function.__globals__, *map(vars, imported_modules)):
+                        self._search_module(namespace, names, set())
                     # A decorator keeps its helper functions there.
                     self._pending += filter(callable, iterate_closure(function))
 
@@ -173,11 +179,24 @@ def _iterate_functions(value: Any) -> Iterator[FunctionType]:
         yield from _iterate_functions(wrapped)
 
 
-def _iterate_names(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
+def _iterate_code(code: CodeType) -> Iterator[CodeType]:
+    yield code
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
-            yield from _iterate_names(constant)
+            yield from _iterate_code(constant)
+
+
+def _iterate_imports(function: FunctionType) -> Iterator[ModuleType]:
+    """Yield each loaded module that a statement within `function` imports."""
+    package_name = function.__globals__.get("__package__")
+    for code in _iterate_code(function.__code__):
+        instructions = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+        # The operands are the number of leading dots and the imported names.
+        for level, _, statement in zip(instructions, instructions[1:], instructions[2:], strict=False):
+            if statement.opname == "IMPORT_NAME" and (package_name or not level.argval):
+                name = importlib.util.resolve_name("." * level.argval + statement.argval, package_name)
+                if module := sys.modules.get(name):
+                    yield module
 
 
 def _describe_value(value: Any) -> object:

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import os
 import sys
-from types import SimpleNamespace
+from types import ModuleType, SimpleNamespace
 
 import pytest
 from test_transformers import TOKENS, create_cache, create_model, torch
@@ -81,6 +81,26 @@ def test_only_patches_with_equal_bound_values_share_state(client, tenant, monkey
 def test_changed_setting_of_a_patch_shares_no_state(client, tenant, monkeypatch, patch, change_setting):
     monkeypatch.setattr(torch.nn.functional, "silu", patch)
     check_change(client, tenant, lambda: change_setting(monkeypatch))
+
+
+def test_setting_that_a_patch_imports_shares_no_state(client, tenant, monkeypatch):
+    def import_factor(state, inplace=False):
+        from patch_settings import factor
+
+        return factor * SILU(state)
+
+    settings = ModuleType("patch_settings")
+    settings.factor = 1
+    monkeypatch.setitem(sys.modules, "patch_settings", settings)
+    monkeypatch.setattr(torch.nn.functional, "silu", import_factor)
+    check_change(client, tenant, lambda: monkeypatch.setattr(settings, "factor", 2))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: a patch reads a file")
+def test_setting_that_a_patch_reads_from_a_file_shares_no_state(client, tenant, monkeypatch, tmp_path):
+    (path := tmp_path / "factor").write_text("1")
+    monkeypatch.setattr(torch.nn.functional, "silu", lambda state, **_: int(path.read_text()) * SILU(state))
+    check_change(client, tenant, lambda: path.write_text("2"))
 
 
 def test_registered_partial_shares_no_state(client, tenant, monkeypatch):
