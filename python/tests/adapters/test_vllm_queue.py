@@ -61,6 +61,22 @@ def test_prompt_that_exceeds_the_buffer_loads_in_segments(create_config, request
 
 
 @setup.requires_offloading
+@pytest.mark.parametrize("request_count", [1, 3])
+def test_prompt_that_fills_the_device_loads_in_segments(create_config, request_count):
+    config = create_config(setup.OFFLOADING, {"host_buffer_bytes": 5 * BLOCK_BYTES})
+    token_count = 14 * setup.BLOCK_TOKENS
+    prompts = [create_prompt(seed, token_count + 1) for seed in range(request_count)]
+    with Engine(create_config(setup.OFFLOADING)) as writer:
+        for prompt in prompts:
+            writer.run_prompt(prompt)
+    with Engine(config, page_count=40) as engine:
+        runs = [engine.add_request(prompt) for prompt in prompts]
+        engine.run_until_idle()
+        assert not engine.wrong_reads
+    assert {run.hit_tokens for run in runs} == {token_count}
+
+
+@setup.requires_offloading
 def test_segments_end_when_the_engine_evicts_the_earlier_ones(create_config):
     config = create_config(setup.OFFLOADING, {"host_buffer_bytes": 5 * BLOCK_BYTES})
     with Engine(config) as writer:

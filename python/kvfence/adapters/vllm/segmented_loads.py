@@ -18,7 +18,7 @@ def install_segment_hook(start_next_segment: Callable[[Any, int], bool]) -> None
     scheduler = find_caller_variable("self", "Scheduler")
     if scheduler is None:
         raise ValueError("KvfenceOffloadingConnector must be created by vLLM's Scheduler")
-    finish_load = scheduler._update_waiting_for_remote_kv
+    finish_load, reserve_pages = scheduler._update_waiting_for_remote_kv, scheduler._reserve_parked
 
     def finish_segment(request: Any) -> None:
         has_failed = request.request_id in scheduler.failed_recving_kv_req_ids
@@ -30,4 +30,12 @@ def install_segment_hook(start_next_segment: Callable[[Any, int], bool]) -> None
             scheduler.kv_cache_manager.free(request)
             request.num_computed_tokens = 0
 
+    def reserve_if_admitted(request: Any) -> None:
+        """vLLM admits a load only beside all reservations, so the request's own could block it forever."""
+        if request.num_computed_tokens:
+            reserve_pages(request)
+        else:
+            scheduler._unreserve_parked(request)
+
     scheduler._update_waiting_for_remote_kv = finish_segment
+    scheduler._reserve_parked = reserve_if_admitted
