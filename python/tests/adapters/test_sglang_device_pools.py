@@ -61,6 +61,11 @@ def create_pool(kind: str, layer_count: int) -> Any:
         return MHATokenToKVPool(size, PAGE_TOKENS, dtype, 2, 64, layer_count, "cpu", False)
     if kind == "mla":
         return MLATokenToKVPool(size, PAGE_TOKENS, dtype, 512, 64, layer_count, "cpu", False)
+    if kind == "fp8_indexer":
+        # A token has 512 FP8 values, 4 float32 scales and 64 bfloat16 values.
+        return DSATokenToKVPool(
+            size, PAGE_TOKENS, 512, torch.float8_e4m3fn, 64, layer_count, "cpu", 128, False, 656
+        )
     # In GLM-5, some layers reuse the selection of an earlier one.
     shared = {"skip_topk_layers": [False, True, False]} if kind == "shared_indexer" else {}
     return DSATokenToKVPool(size, PAGE_TOKENS, 512, dtype, 64, layer_count, "cpu", 128, False, 576, **shared)
@@ -144,7 +149,7 @@ def store_prompt(server: Server, model: Model) -> list[torch.Tensor]:
     with start_engine(server, model) as engine:
         tree = engine.tree
         for buffer in engine.buffers + engine.mamba_buffers:
-            buffer.copy_(torch.rand(buffer.shape) * 100)
+            buffer.copy_(torch.rand(buffer.shape) * 256)
         slots = tree.token_to_kv_pool_allocator.alloc(TOKEN_COUNT)
         mamba_slot = tree.req_to_token_pool.mamba_allocator.alloc(2)[1:] if model.has_mamba else None
         tree.insert(InsertParams(key=create_key(tree, TOKENS), value=slots, mamba_value=mamba_slot))
@@ -188,7 +193,8 @@ def assert_equal_state(state: list[torch.Tensor], expected: list[torch.Tensor]) 
 @pytest.mark.parametrize(
     "model",
     [
-        *(Model("indexer"), Model("shared_indexer"), Model("mha", "mha"), Model("mla", "mha")),
+        *(Model("indexer"), Model("shared_indexer"), Model("fp8_indexer")),
+        *(Model("mha", "mha"), Model("mla", "mha")),
         *(Model(kind, kind, is_packed=True) for kind in ("mha", "mla", "indexer")),
         *(Model("mla", has_mamba=True), Model("mha", "mha", is_packed=True, has_mamba=True)),
     ],

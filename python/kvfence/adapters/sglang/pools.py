@@ -75,8 +75,8 @@ class HostPool:
     def is_finite(self, host_indices: Any) -> bool:
         """Return whether the pages hold neither NaN nor infinity."""
         pool = self._pool
-        if self._name == "indexer":
-            # Its quantizer hides NaN, so the server has passed the overflow bound.
+        if self._name == "indexer" or getattr(pool, "dsa_kv_cache_store_fp8", False):
+            # These pages mix FP8 values with their scales. The server has passed the overflow bound.
             return True
         if self._name == "mamba":
             return all(
