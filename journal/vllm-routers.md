@@ -28,4 +28,4 @@ vLLM keeps the tokens of each announced chunk, so an engine announces at most 4,
 
 They accept a caller's preprocessed tensors, which the engine cannot tell from the processor's. An item of the wrong length shifts the other items of its batch.
 By vLLM 0.36's `gather_mm_embeddings`, embeddings reach only the placeholder positions of requests with media, and each page is zeroed before its next use.
-So the engine starts, its media requests bypass the cache, and its text requests use it. Only the configuration was tested: no Rust front end has run.
+So the engine starts, its media requests bypass the cache, and its text requests use it. The [independent check](model-check.md) found an exception, the M-RoPE positions, and ran the Rust front end.
