@@ -19,19 +19,13 @@ const DECAY: f64 = 1.0 - 1.0 / 64.0;
 /// A tenant enters [`Stream::Long`] above this multiple of the mean late uses for each byte written, and leaves it
 /// below the mean.
 const LONG_STREAM_FACTOR: f64 = 1.5;
-/// It must also exceed the mean by this many standard deviations, because equal tenants lose by unequal lifetimes.
-const MIN_DEVIATION_COUNT: f64 = 2.0;
 
-/// The counts decay.
+/// Both counts decay.
 #[derive(Default)]
 struct TenantHistory {
     stream: Stream,
     written_bytes: f64,
     late_use_bytes: f64,
-    /// The sum of the squares of each review's late uses. One long prompt makes many at once.
-    late_use_variance: f64,
-    /// The late uses since the last review.
-    new_late_use_bytes: f64,
 }
 
 pub(super) struct Retention {
@@ -76,25 +70,16 @@ impl Retention {
             && (segment_count / 4 + 1..=segment_count / 2).contains(&idle_segment_count)
             && let Some(history) = self.tenants.get_mut(&compute_hash(self.seed, tenant))
         {
-            history.new_late_use_bytes += record_bytes as f64;
+            history.late_use_bytes += record_bytes as f64;
         }
     }
 
     fn review_streams(&mut self) {
         let sum = |get_bytes: fn(&TenantHistory) -> f64| self.tenants.values().map(get_bytes).sum::<f64>();
-        let mean = sum(|history| history.late_use_bytes + history.new_late_use_bytes)
-            / sum(|history| history.written_bytes);
+        let mean = sum(|history| history.late_use_bytes) / sum(|history| history.written_bytes);
         self.tenants.retain(|_, history| {
-            let new_bytes = std::mem::take(&mut history.new_late_use_bytes);
-            history.late_use_bytes += new_bytes;
-            history.late_use_variance = history.late_use_variance * DECAY * DECAY + new_bytes * new_bytes;
-            let expected_bytes = mean * history.written_bytes;
-            let min_bytes = match history.stream {
-                Stream::Long => expected_bytes,
-                Stream::Short => (LONG_STREAM_FACTOR * expected_bytes)
-                    .max(expected_bytes + MIN_DEVIATION_COUNT * history.late_use_variance.sqrt()),
-            };
-            let is_long = history.late_use_bytes > min_bytes;
+            let factor = if history.stream == Stream::Long { 1.0 } else { LONG_STREAM_FACTOR };
+            let is_long = history.late_use_bytes > factor * mean * history.written_bytes;
             history.stream = if is_long { Stream::Long } else { Stream::Short };
             history.written_bytes *= DECAY;
             history.late_use_bytes *= DECAY;
