@@ -14,7 +14,7 @@ An independent check of [the removal quorum](removal-quorum.md) and of [reverts 
 
 **No false end of a generation was found.** A reported number was read from the store, a heartbeat is a write and so passes through the log also on a follower or proxy,
 and it is compared only with reports that arrived before it was sent. Votes keep the number, and a delayed heartbeat fails its condition.
-400 seeds of `stable_generation.rs` kept their generation.
+400 seeds of `stable_generation.rs` kept their generation. Its 16 regular seeds do not detect a missing comparison of those times, so a directed test in `copies.rs` does.
 
 **The quorums intersect while the removers change.** Each list that a restore can bring back needs its own promise quorum, and the votes are stored with the list that they count for.
 

@@ -19,13 +19,14 @@ fn delays_pauses_partitions_and_restarts_end_no_generation() {
             let host = cluster.hosts[random.random_range(0..node_count)];
             let duration = Duration::from_millis(random.random_range(100..8000));
             let link = Link { delay: duration / 20, ..Settings::new(0).node_link };
-            let fault = match random.random_range(0..7) {
+            let fault = match random.random_range(0..8) {
                 0 => Fault::Pause(host, duration),
                 1 => Fault::Cut(vec![host], vec![STORE_HOST], duration),
                 2 => Fault::Isolate(vec![host], duration),
                 3 => Fault::Isolate(vec![STORE_HOST], duration),
                 4 => Fault::SetLink(host, link),
-                5 => Fault::Drain(host),
+                5 => Fault::SetLink(STORE_HOST, link),
+                6 => Fault::Drain(host),
                 _ => Fault::Restart(host),
             };
             cluster.apply_fault(fault, SECOND * random.random_range(0..4));

@@ -1,7 +1,7 @@
 //! Reverts and copies of the store, which close no connection.
 
 use super::cluster::{Cluster, SECOND, create_request};
-use crate::membership::{MIN_MEMBER_TIMEOUT, Timing};
+use crate::membership::{MIN_MEMBER_TIMEOUT, PeerCall, PeerRequest, Timing};
 use crate::purge::PurgeReply;
 
 /// The revert undoes all heartbeats of the second node between two of the first one's.
@@ -62,4 +62,24 @@ fn purge_does_not_return_while_a_former_member_serves_on_a_copy_of_the_store() {
         assert!(!(has_returned && has_missed_purge), "known issue: a node has missed the purge");
         cluster.run_for(SECOND);
     }
+}
+
+/// The first node's results are so late that the second one reports later heartbeats than they have.
+#[test]
+fn report_that_overtakes_a_result_of_the_store_ends_no_generation() {
+    let mut cluster = Cluster::default().start(2);
+    let (epochs, epoch) = (cluster.list_serving_epochs(), cluster.nodes[1].lease.unwrap().epoch);
+    let request = PeerRequest::CheckAddress {
+        incarnation: epoch.incarnation,
+        checker: 0,
+        generation: epoch.generation,
+    };
+    cluster.nodes[0].result_delay = SECOND * 3 / 2;
+    for _ in 0..100 {
+        cluster.run_for(SECOND / 10);
+        let call = PeerCall { address: "1".into(), request: request.clone(), sent_at: cluster.now };
+        let reply = cluster.access_machine(1).handle_peer_request(&request, call.sent_at);
+        cluster.access_machine(0).handle_peer_reply(&call, reply, call.sent_at);
+    }
+    assert_eq!(cluster.list_serving_epochs(), epochs);
 }
