@@ -1,18 +1,18 @@
-"""The copies between the blocks' memory and a device. They run on a GPU if there is one."""
+"""The copies between the blocks' memory and a device."""
 
 import numpy as np
 import pytest
+from devices import DEVICES
 
 torch = pytest.importorskip("torch")
 
 from kvfence.adapters.state_layout import StateLayout, copy_to_device  # noqa: E402
 
-DEVICE = torch.device("cuda" if torch.cuda.is_available() else "cpu")
 
-
+@pytest.mark.parametrize("device", DEVICES)
 @pytest.mark.parametrize("prefix_blocks", [0, 1, 3, 4])
-def test_device_gets_the_prefix_of_each_head_and_keeps_no_view_of_the_memory(prefix_blocks):
-    tensors = [torch.randn(1, 3, 4 * 16, 8, device=DEVICE) for _ in range(6)]
+def test_device_gets_the_prefix_of_each_head_and_keeps_no_view_of_the_memory(device, prefix_blocks):
+    tensors = [torch.randn(1, 3, 4 * 16, 8, device=device) for _ in range(6)]
     layout = StateLayout([each[:, :, :1] for each in tensors], 16)
     memory = layout.allocate_memory(4 * layout.block_bytes)
     [stack] = layout.copy_tokens(tensors, slice(None))
@@ -22,7 +22,7 @@ def test_device_gets_the_prefix_of_each_head_and_keeps_no_view_of_the_memory(pre
     assert torch.equal(torch.stack(loaded), expected)
 
     source = torch.from_numpy(memory).view(torch.float32).view(6, 1, 3, 64, 8)[:, :, :, : prefix_blocks * 16]
-    copied = copy_to_device(source, DEVICE)
+    copied = copy_to_device(source, torch.device(device))
     memory[:] = 0
     assert copied.is_contiguous()
     assert torch.equal(copied, expected)

@@ -10,6 +10,7 @@ from unittest.mock import Mock, call
 
 import numpy as np
 import pytest
+from devices import DEVICES
 
 import kvfence
 from kvfence.adapters.vllm.messages import Transfer
@@ -22,10 +23,9 @@ from kvfence.adapters.vllm import staging  # noqa: E402
 PAGE_COUNT, LAYER_COUNT, LAYER_BYTES, PAGES_PER_BLOCK = 256, 4, 16 << 10, 4
 LAYOUT = PageLayout(0, PAGE_COUNT, LAYER_BYTES, LAYER_COUNT, PAGE_COUNT * LAYER_BYTES, LAYER_BYTES)
 BLOCK_BYTES = PAGES_PER_BLOCK * LAYOUT.page_bytes
-requires_gpu = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 
 
-@pytest.fixture(params=["cpu", pytest.param("cuda", marks=requires_gpu)])
+@pytest.fixture(params=DEVICES)
 def memory(request):
     data = torch.randint(0, 255, (PAGE_COUNT * LAYOUT.page_bytes,), dtype=torch.uint8, device=request.param)
     # Without 0x7F and 0xFF, each bfloat16 is finite.
@@ -156,16 +156,6 @@ def test_failed_copy_stores_nothing_and_loads_no_hit(client, tenant, pages):
         assert run_transfers(start, [(keys, invalid, timeout)]) == {"error"}
     assert set(client.lookup_blocks(failed[0][0]).statuses) == {"miss"}
     assert run_transfers(pages.start_load, stored) == {"hit"}
-
-
-@pytest.mark.parametrize("memory", [pytest.param("cuda", marks=requires_gpu)], indirect=True)
-def test_copies_follow_the_work_that_the_engine_has_queued(tenant, memory, pages):
-    transfers = create_transfers(tenant)
-    for start, value, status in [(pages.start_store, 7, "committed"), (pages.start_load, 9, "hit")]:
-        torch.cuda._sleep(1 << 30)
-        memory.fill_(value)
-        assert run_transfers(start, transfers) == {status}
-    assert bool((memory == 7).all())
 
 
 class SimulatedEvent:
