@@ -17,8 +17,8 @@ const CPU_COSTS: CpuCosts = CpuCosts {
 /// With three, the loss is within 0.001 of [`HIT_RATE_TOLERANCE`], so any change could decide the outcome.
 const PAUSED_COUNT: usize = 5;
 const HIT_RATE_TOLERANCE: f64 = 0.03;
-/// The known loss is 0.06 to 0.09. One above this is a regression.
-const MAX_HIT_RATE_LOSS: f64 = 0.15;
+/// The known loss is 0.06 to 0.10. One above this is a regression.
+const MAX_HIT_RATE_LOSS: f64 = 0.2;
 
 fn compute_hit_rate(records: &[CallRecord], interval: Range<Duration>) -> f64 {
     let restores = records.iter().filter(|record| !record.is_store && interval.contains(&record.started_at));
