@@ -71,3 +71,9 @@ all weights for each block, and none of them covers a write to the activations, 
 guarantees exclude for every writer ("that a writer stored the right bytes").
 
 **Tests.** `test_transformers_thread_activity.py`, above all `test_reverted_change_of_shared_state_does_not_affect_the_state`, and `test_patch_of_a_called_function_shares_no_state`.
+
+## Patches are refused
+
+An independent check then found eight ways in which equal bytecode has different settings, and a ninth that no search can cover: a patch that reads a file. So the guard no longer tries to describe
+every patch. A name in PyTorch or transformers that is bound to code of a package which that module does not import is refused, as a foreign `forward` always was. `verified_model_type` accepts it,
+and the identity then has as much of its code and data as the search finds.

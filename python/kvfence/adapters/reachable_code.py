@@ -10,6 +10,7 @@ import importlib.util
 import inspect
 import sys
 from collections.abc import Callable, Iterable, Iterator
+from importlib.machinery import SourceFileLoader
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -63,6 +64,18 @@ class ReachableCode:
         """Return a description that is equal in all processes that would run the same code."""
         bindings = [(key, _describe_value(value)) for key, (_, value) in sorted(self._bindings.items())]
         return [bindings, sorted(repr(_describe_value(each)) for each in self._functions), self._data]
+
+    def list_patches(self) -> list[str]:
+        """Return each name in a framework that is bound to code of a package which it does not import."""
+        return [
+            f"{owner_name}.{name}"
+            for (owner_name, name), (namespace, value) in sorted(self._bindings.items())
+            if not is_foreign(owner_name) and not isinstance(value, ModuleType)
+            if any(
+                self._is_patch_module(module_name) and not _has_import(namespace, module_name)
+                for module_name in _iterate_code_modules(_unwrap_static_method(value))
+            )
+        ]
 
     def has_changed(self) -> bool:
         state = self._read_state()
@@ -177,6 +190,29 @@ def _iterate_functions(value: Any) -> Iterator[FunctionType]:
         yield from _iterate_functions(value.func)
     elif callable(value) and (wrapped := getattr(value, "__dict__", {}).get("__wrapped__")) is not None:
         yield from _iterate_functions(wrapped)
+
+
+def _iterate_code_modules(value: Any) -> Iterator[str]:
+    """Yield the name of the module of each function and callable object that `value` is or holds."""
+    for part in filter(callable, iterate_parts(value)):
+        if functions := list(_iterate_functions(part)):
+            yield from (each.__globals__.get("__name__", "") for each in functions)
+        else:
+            yield (part if isinstance(part, type) else type(part)).__module__
+
+
+def _has_import(namespace: Any, module_name: str) -> bool:
+    """Return whether the module or class with `namespace` imports the package of `module_name`."""
+    spec = importlib.util.find_spec(namespace.get("__module__") or namespace["__name__"])
+    if (
+        not spec
+        or not isinstance(spec.loader, SourceFileLoader)
+        or not (code := spec.loader.get_code(spec.name))
+    ):
+        return False
+    instructions = (each for part in _iterate_code(code) for each in dis.get_instructions(part))
+    packages = (each.argval.partition(".")[0] for each in instructions if each.opname == "IMPORT_NAME")
+    return module_name.partition(".")[0] in packages
 
 
 def _iterate_code(code: CodeType) -> Iterator[CodeType]:

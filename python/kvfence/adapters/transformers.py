@@ -117,6 +117,7 @@ class PrefixCache:
         samples = _list_tensors(cache)
         self._layout = StateLayout(samples, block_tokens)
         self._guards = [ModelGuard(model)]
+        self._guards[0].refuse_patches(verified_model_type)
         # All later forward passes run on the copy.
         self._model = copy_modules(model)
         description = self._guards[0].describe_model()

@@ -89,6 +89,17 @@ class ModelGuard:
             "precision": self._precision,
         }
 
+    def refuse_patches(self, verified_model_type: str | None) -> None:
+        """No identity can cover all inputs of unknown code, such as a file that it reads."""
+        if verified_model_type != self._model.config.get_text_config().model_type:
+            refusals, patches = Refusals("transformers"), self._reachable_code.list_patches()
+            refusals.refuse_if(
+                patches,
+                f"the model calls {patches}, which the program or another package has patched",
+                "remove the patch, or set verified_model_type if its result depends on no file or service",
+            )
+            refusals.raise_if_any()
+
     def has_changed(self) -> bool:
         return (
             self._guard.has_changed()

@@ -10,8 +10,9 @@ import pytest
 from test_transformers import TOKENS, create_cache, create_model, torch
 
 # isort: split
+import safetensors.torch
 from torch.utils._python_dispatch import TorchDispatchMode
-from transformers import AttentionInterface
+from transformers import AttentionInterface, modeling_utils
 from transformers.integrations.sdpa_attention import sdpa_attention_forward
 
 SILU = torch.nn.functional.silu
@@ -70,7 +71,7 @@ def test_only_patches_with_equal_bound_values_share_state(client, tenant, monkey
     model, prefills = create_model(), []
     for factor in (2, 3, 2):
         monkeypatch.setattr(torch.nn.functional, "silu", create_patch(factor))
-        cache = create_cache(client, tenant, model)
+        cache = create_cache(client, tenant, model, verified_model_type="llama")
         prefills.append(cache.prefill(TOKENS))
         cache.store(prefills[-1])
     assert [each.restored_blocks for each in prefills] == [0, 0, 4]
@@ -96,11 +97,24 @@ def test_setting_that_a_patch_imports_shares_no_state(client, tenant, monkeypatc
     check_change(client, tenant, lambda: monkeypatch.setattr(settings, "factor", 2))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: a patch reads a file")
-def test_setting_that_a_patch_reads_from_a_file_shares_no_state(client, tenant, monkeypatch, tmp_path):
+def test_patch_that_reads_a_file_is_refused(client, tenant, monkeypatch, tmp_path):
     (path := tmp_path / "factor").write_text("1")
     monkeypatch.setattr(torch.nn.functional, "silu", lambda state, **_: int(path.read_text()) * SILU(state))
-    check_change(client, tenant, lambda: path.write_text("2"))
+    with pytest.raises(ValueError, match=r"torch\.nn\.functional\.silu.*verified_model_type"):
+        create_cache(client, tenant, create_model())
+
+
+@pytest.mark.parametrize("create_patch", BOUND_PATCHES.values(), ids=BOUND_PATCHES)
+def test_unverified_patch_is_refused(client, tenant, monkeypatch, create_patch):
+    monkeypatch.setattr(torch.nn.functional, "silu", create_patch(2))
+    with pytest.raises(ValueError, match="has patched"):
+        create_cache(client, tenant, create_model())
+
+
+def test_function_of_an_optional_package_is_no_patch(client, tenant, monkeypatch):
+    # This module of transformers imports safetensors.
+    monkeypatch.setattr(modeling_utils, "is_bitsandbytes_available", safetensors.torch.storage_ptr)
+    create_cache(client, tenant, create_model())
 
 
 def test_registered_partial_shares_no_state(client, tenant, monkeypatch):
@@ -112,13 +126,13 @@ def test_registered_partial_shares_no_state(client, tenant, monkeypatch):
 
 def check_change(client, tenant, change):
     model = create_model()
-    cache = create_cache(client, tenant, model)
+    cache = create_cache(client, tenant, model, verified_model_type="llama")
     original = cache.prefill(TOKENS)
     assert cache.store(original) == 4
     change()
     with pytest.raises(ValueError, match="the model changed"):
         cache.prefill(TOKENS)
-    changed = create_cache(client, tenant, model).prefill(TOKENS)
+    changed = create_cache(client, tenant, model, verified_model_type="llama").prefill(TOKENS)
     assert changed.restored_blocks == 0
     assert not torch.equal(changed.logits, original.logits)
 

@@ -291,7 +291,7 @@ def test_patch_of_a_called_function_shares_no_state(client, tenant, owner, name,
         monkeypatch.setattr(owner, name, create_patch(getattr(owner, name)))
         with pytest.raises(ValueError, match="the model changed"):
             cache.prefill(TOKENS)
-        patched = create_cache(client, tenant, model).prefill(TOKENS)
+        patched = create_cache(client, tenant, model, verified_model_type="llama").prefill(TOKENS)
     assert patched.restored_blocks == 0
     assert not torch.equal(patched.logits, original.logits)
     assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 4
