@@ -18,6 +18,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Disk log](disk-log.md) | How does a disk tier keep erasure and purge, and what should it copy and refuse? |
 | [Disk in the node](disk-in-the-node.md) | How does a node use its disk tier? |
 | [Disk restart](disk-restart.md) | When may a new epoch serve the disk of an old one? |
+| [Disk retention](disk-retention.md) | What should a small disk keep, and why did it miss 1.05? |
 | [Quota at the first byte](quota-at-first-byte.md) | When does a block count towards a quota, and how does a long store keep its leading blocks? |
 | [Quota and unfinished writes](quota-and-unfinished-writes.md) | Why is a write refused while unfinished writes fill the quota? |
 | [Version ambiguity](version-ambiguity.md) | Can eviction tell a replaced model version from an idle one? |
@@ -108,6 +109,10 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Check of the control plane](control-plane-check.md) | Do purges and fencing hold on real etcd through wipes, restores and partitions? |
 | [Review of the redesign](redesign-review.md) | Which proofs survive an independent check, and which replaced tests had become weaker? |
 | [Adapter check](adapter-check.md) | Can a real engine still get a wrong hit, or be stopped by its surroundings? |
+| [Check of the quorum](quorum-check.md) | Do the new quorum and the evidence in address checks hold? |
+| [Check of the links](link-check.md) | Do the window and the link statements hold on real processes? |
+| [Check of the models](model-check.md) | Does a newly accepted model, front end or patch give a wrong hit? |
+| [Check of the disk and the host cache](disk-check.md) | Do their promises and figures hold on real processes? |
 | [GPU check](gpu-check.md) | What has run on a GPU? |
 | [Operator check](operator-check.md) | Can an operator install, diagnose and change a cluster from the docs alone? |
 | [Layout](layout.md) | Which simulators, testbeds and other tools are kept, and why? |

@@ -90,3 +90,14 @@ new, repeated and branching prompts of 80 blocks after a kill of 80 of 240 nodes
 
 After the removal, which took about 6 s, every prompt was restored in full. So neither the search nor the retries add to the loss. Only a third target would reduce it, to 1/27 of the runs,
 at the price of one more candidate for each miss and each inquiry.
+
+## On 32 idle cores
+
+Three alternating runs of 6 s on AMD EPYC cores, with 240 nodes and 4,000 blocks a second. All 24,000 writes of each run were committed.
+
+| Block | Nodes' cores without a maximum age | With one | Ratio |
+|---|---|---|---|
+| 1 KiB | 1.13, 1.08, 1.04 | 1.66, 1.47, 1.49 | 1.47, 1.36, 1.43 |
+| 2 MiB | 3.82, 3.48, 3.65 | 3.99, 3.93, 3.85 | 1.04, 1.13, 1.05 |
+
+The inquiry costs the same at each block size, so the ratio of 1.3 is missed only where a write itself is nearly free.

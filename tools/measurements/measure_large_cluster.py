@@ -20,7 +20,7 @@ from pinned_cluster import is_ready
 
 import kvfence
 
-PROMPT_BLOCKS, BLOCK_BYTES = 12, 1024
+PROMPT_BLOCKS, NODE_BLOCKS, MIN_NODE_BYTES = 12, 64, 8 << 20
 READY_TIMEOUT_SECONDS, SETTLING_SECONDS, IDLE_SECONDS, WARMUP_SECONDS = 60, 3, 5, 5
 REPLAY_SECONDS, KILL_SECONDS = 27, 9
 REPLAY_FLAGS = ["--workload=tellwick", "--prompts=200", "--rate=9000", "--block-bytes=1KiB", "--seed=1"]
@@ -35,10 +35,11 @@ class Cluster(EtcdCluster):
         time.sleep(SETTLING_SECONDS)
         self.start_time = time.monotonic()
         self.nodes: list[Json] = []
+        memory_bytes = max(MIN_NODE_BYTES, NODE_BLOCKS * options.block_bytes)
         for index in range(options.nodes):
             address, admin_address = (self.format_address(offset + 2 * index) for offset in (10, 11))
             command = [KVFENCE, "node", f"--name=cache-{index}", f"--membership={self.url}"]
-            command += [f"--listen={address}", f"--admin-listen={admin_address}", "--memory=8MiB"]
+            command += [f"--listen={address}", f"--admin-listen={admin_address}", f"--memory={memory_bytes}"]
             process = self.start_process([*command, "--threads=1", *options.node_flag])
             self.nodes.append({"address": address, "admin_address": admin_address, "process": process})
 
@@ -92,10 +93,10 @@ def measure_start(cluster: Cluster, options: argparse.Namespace) -> None:
     )
 
 
-def store_prompts(client: kvfence.Client, tokens: range, seconds: int) -> Counter[str]:
+def store_prompts(client: kvfence.Client, tokens: range, seconds: int, block_bytes: int) -> Counter[str]:
     """Store one prompt for each of `tokens`, evenly over `seconds`, and count the blocks by their result."""
-    identity = kvfence.Identity("acme", "1", "raw", block_tokens=1, block_bytes=BLOCK_BYTES)
-    state, start_time, handles = bytes(PROMPT_BLOCKS * BLOCK_BYTES), time.monotonic(), []
+    identity = kvfence.Identity("acme", "1", "raw", block_tokens=1, block_bytes=block_bytes)
+    state, start_time, handles = bytes(PROMPT_BLOCKS * block_bytes), time.monotonic(), []
     for index, token in enumerate(tokens):
         time.sleep(max(0, start_time + seconds * index / len(tokens) - time.monotonic()))
         handles.append(client.submit_store(identity.derive_keys([token] * PROMPT_BLOCKS), state, 1.0))
@@ -107,10 +108,13 @@ def measure_writes(cluster: Cluster, options: argparse.Namespace) -> None:
     time.sleep(SETTLING_SECONDS)
     warmup_count, count = (options.rate * s // PROMPT_BLOCKS for s in (WARMUP_SECONDS, options.seconds))
     with kvfence.Client([node["address"] for node in cluster.nodes[:3]], host_cache_bytes=0) as client:
-        print("warm-up", dict(store_prompts(client, range(warmup_count), WARMUP_SECONDS)), end="; ")
+        results = store_prompts(client, range(warmup_count), WARMUP_SECONDS, options.block_bytes)
+        print("warm-up", dict(results), end="; ")
         with cluster.print_cpu_use():
             tokens = range(warmup_count, warmup_count + count)
-            print("blocks", dict(store_prompts(client, tokens, options.seconds)), end="; ")
+            print(
+                "blocks", dict(store_prompts(client, tokens, options.seconds, options.block_bytes)), end="; "
+            )
 
 
 def main() -> None:
@@ -121,6 +125,7 @@ def main() -> None:
     parser.add_argument("--node-flag", action="append", default=[], help="further flag of every node")
     parser.add_argument("--clients", type=int, default=200, help="of the replay")
     parser.add_argument("--rate", type=int, default=4000, help="written blocks a second")
+    parser.add_argument("--block-bytes", type=int, default=1024, help="of the writes")
     parser.add_argument("--seconds", type=int, default=10, help="duration of the writes")
     parser.add_argument("--base-port", type=int, default=10_000)
     options = parser.parse_args()
