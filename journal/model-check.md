@@ -23,7 +23,7 @@ The earlier tests of the segments missed the hang because their prompts took a q
 | Put the state of a probe token into the identity | Not built. It would cover files and native kernels, but one token shows neither RoPE nor a mask, and a kernel's rounding could split equal processes. |
 | **Any change of the data is a change of the model** | Chosen. A patch that counts its calls now raises. The model's own package is exempt, since the operator verifies it. |
 
-A setting in a file or behind a computed name, and a kernel that C++ code replaces, stay outside. The first has an expected failure.
+A setting in a file or behind a computed name, and a kernel that C++ code replaces, stay outside. Such patches are [now refused](prefill-precondition.md#patches-are-refused) unless the operator has verified them.
 
 ## Checks without a finding
 
