@@ -234,7 +234,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
             READ,
             "use steps::{ReadBlocks, ReadStep};",
             """$OLD
-            type Answers = std::collections::BTreeMap<[u8; 32], (Commit, LeaseEvidence)>;
+            type AnswerKey = ([u8; 32], kvfence_core::ring::Epoch);
+            type Answers = std::collections::BTreeMap<AnswerKey, (Commit, LeaseEvidence)>;
             static ANSWERS: std::sync::Mutex<Answers> = std::sync::Mutex::new(Answers::new());""",
         ),
         Edit(
@@ -242,14 +243,15 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "searched_blocks.push((index, commit));",
             """$OLD if $OFF {
                 let key = self.blocks.get_run_keys(index).last().unwrap().0;
-                ANSWERS.lock().unwrap().insert(key, (commit, evidence));
+                ANSWERS.lock().unwrap().insert((key, evidence.expected_epoch), (commit, evidence));
             }""",
         ),
         Edit(
             READ,
             "} else if has_copy {",
             """} else if $OFF && let Some((commit, evidence)) = {
-                ANSWERS.lock().unwrap().get(&self.blocks.get_run_keys(index).last().unwrap().0).copied()
+                let key = self.blocks.get_run_keys(index).last().unwrap().0;
+                ANSWERS.lock().unwrap().get(&(key, context.pool.get_epoch(node))).copied()
             } {
                 self.blocks.set_step(index, ReadStep::Searching);
                 let evidence = LeaseEvidence { sent_at: context.now, ..evidence };
@@ -266,6 +268,10 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "node-max-age": [
         Edit(AGE, "max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())"),
         Edit(BLOCK, "remaining_age.map(subtract_drift_margin)", "$OLD.filter(|_| !$OFF)"),
+    ],
+    # A copy in the host cache has no deadline of its own.
+    "host-cache-max-age": [
+        Edit("host-cache/src/record.rs", "commit.remaining_age", "$OLD.filter(|_| !$OFF)")
     ],
     "host-cache-size": [
         Edit(
@@ -353,7 +359,7 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("revalidation", Scenario("purge", "Purge")),
     ("revalidation", Scenario("memory-pressure", "Revalidation")),
     ("revalidation", Scenario("short-pauses", "Revalidation")),
-    ("revalidation", Scenario("max-age", "MaxAge")),
+    ("revalidation,host-cache-max-age", Scenario("max-age", "MaxAge")),
     ("renewal-commit-id", Test("answer_that_outlasts_its_lease")),
     ("client-max-age", Scenario("max-age", "MaxAge")),
     ("node-max-age", Scenario("max-age", "MaxAge")),
@@ -364,6 +370,7 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
 REDUNDANCY_CONTROLS: list[tuple[str, Scenario | Test]] = [
     ("node-lease,epoch-end", Scenario("node-pause", "I3")),
     ("wall-clock-limit,epoch-end", Scenario("node-pause", "I3")),
+    ("host-cache-max-age", Scenario("max-age", "MaxAge")),
 ]
 
 
