@@ -9,7 +9,7 @@ use kvfence_core::credential::Rights;
 use kvfence_core::limits::MAX_MEMBER_COUNT;
 use kvfence_core::membership::records::build_new_cluster_transaction;
 use kvfence_core::membership::store::{
-    MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, TransactionResult, Write,
+    MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, MemoryStore, Selector, Transaction, TransactionResult, Write,
 };
 use kvfence_core::ring::Generation;
 use kvfence_net::{Access, NetError, ServerSecurity};
@@ -91,6 +91,9 @@ async fn serve_connection(
 ) -> Result<(), NetError> {
     let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, access.accept(stream));
     let (mut connection, claims) = handshake.await.map_err(io::Error::from)??;
+    if matches!(claims.rights, Rights::Member) {
+        connection.receiver.set_message_limit(MAX_TRANSACTION_BYTES);
+    }
     loop {
         let frame = connection.receiver.receive::<Transaction>().await?;
         let reply = match claims.rights {

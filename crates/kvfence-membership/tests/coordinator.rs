@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kvfence_core::credential::{Claims, Rights, Secrets};
-use kvfence_core::membership::store::{Selector, Transaction};
+use kvfence_core::membership::store::{MAX_TRANSACTION_BYTES, Selector, Transaction, Write};
 use kvfence_core::message::purge::{PurgeReply, PurgeWaitCause};
 use kvfence_membership::{CoordinatorOptions, Phase, PurgeError, run_reloadable_coordinator};
 use kvfence_net::{ClientSecurity, ServerSecurity, bind_listener};
@@ -31,6 +31,16 @@ async fn coordinator_requires_the_cluster_secret() {
         let security = ClientSecurity { token, ..ClientSecurity::default() };
         let mut store = create_store_client(&coordinator.url, &[], security);
         assert_eq!(store.execute(&Transaction::default()).await.is_ok(), expected);
+    }
+}
+
+#[tokio::test]
+async fn coordinator_accepts_transactions_up_to_the_size_limit() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let mut store = create_store_client(&coordinator.url, &[], ClientSecurity::default());
+    for (value_bytes, expected) in [(MAX_TRANSACTION_BYTES - 64, true), (MAX_TRANSACTION_BYTES, false)] {
+        let writes = vec![Write::Put("key".into(), vec![0; value_bytes])];
+        assert_eq!(store.execute(&Transaction { writes, ..Transaction::default() }).await.is_ok(), expected);
     }
 }
 

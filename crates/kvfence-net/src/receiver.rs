@@ -83,7 +83,8 @@ impl Receiver {
         }
     }
 
-    pub(crate) fn set_message_limit(&mut self, message_limit: usize) {
+    /// Sets the largest encoded message that [`Self::receive`] accepts, in bytes.
+    pub fn set_message_limit(&mut self, message_limit: usize) {
         self.message_limit = message_limit;
     }
 

@@ -36,6 +36,8 @@ pub(super) const LAST_PURGE: &str = "last-purge";
 /// Followed by a sequence number, as is [`COMPLETIONS`].
 pub(super) const PURGES: &str = "purges/";
 pub(super) const COMPLETIONS: &str = "completions/";
+/// Stands for the purges before those under [`PURGES`]. Only a store that cannot be restored has it.
+pub(super) const DROPPED_PURGES: &str = "dropped-purges";
 /// Followed by a sequence number, a slash and an incarnation.
 pub(super) const PURGE_COUNTS: &str = "purge-counts/";
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::records::{PurgePosition, PurgeScope, encode_value};
+use super::records::{DroppedPurge, DroppedPurges, PurgePosition, PurgeRecord, PurgeScope, encode_value};
 use super::timing::MIN_MEMBER_TIMEOUT;
 use crate::identity::Namespace;
 use crate::lease::subtract_drift_margin;
@@ -78,6 +78,39 @@ impl PurgeHistory {
             base: PurgeTimes { position: base, read_at, completion },
             last_dropped: base,
             ..Self::default()
+        }
+    }
+
+    /// Begins the history of an epoch at `now` with the purges that the store has dropped from its log.
+    pub(super) fn from_dropped(dropped: &DroppedPurges, now: Timestamp) -> Self {
+        let build_times = |DroppedPurge { sequence, completion_revision }| PurgeTimes {
+            completion: completion_revision
+                .map(|revision| (now, Completion { age: Duration::ZERO, revision })),
+            // The nonce of a dropped purge is not compared.
+            ..Self::new(PurgePosition { sequence, nonce: 0 }, now).base
+        };
+        Self {
+            base: build_times(dropped.base),
+            dropped: dropped.scopes.iter().map(|&(purge, hash)| (build_times(purge), hash)).collect(),
+            last_dropped: dropped.last_position,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the purges before the last [`MAX_RETAINED_PURGE_COUNT`], once `appended` has extended the history.
+    pub(super) fn describe_dropped(&self, appended: &[PurgeRecord]) -> DroppedPurges {
+        let mut history = self.clone();
+        for purge in appended {
+            history.append_purge(purge.position, purge.scope.clone(), Timestamp::ZERO);
+        }
+        let describe_purge = |times: &PurgeTimes| DroppedPurge {
+            sequence: times.position.sequence,
+            completion_revision: times.completion.map(|(_, completion)| completion.revision),
+        };
+        DroppedPurges {
+            last_position: history.last_dropped,
+            base: describe_purge(&history.base),
+            scopes: history.dropped.iter().map(|(times, hash)| (describe_purge(times), *hash)).collect(),
         }
     }
 
@@ -302,6 +335,28 @@ mod tests {
             let ages = ["acme", "0", "unpurged"].map(|tenant| find_completion_seconds(&history, tenant));
             assert_eq!(ages, [90, 70, expected]);
         }
+    }
+
+    #[test]
+    fn stored_dropped_purges_keep_the_base_and_an_incomplete_purge() {
+        let names = Vec::from_iter((0..=2 * MAX_RETAINED_PURGE_COUNT).map(|index| index.to_string()));
+        let mut writer = PurgeHistory::new(PurgePosition::default(), Timestamp::ZERO);
+        for (sequence, name) in (1..).zip(&names) {
+            let scope = PurgeScope { tenant: name.as_str().into(), model_version: None };
+            writer.append_purge(PurgePosition { sequence, nonce: 1 }, scope, Timestamp::ZERO);
+        }
+        writer.record_completion(1, 10, Timestamp::ZERO);
+        writer.record_completion(2, 20, Timestamp::ZERO);
+        let mut history = PurgeHistory::from_dropped(&writer.describe_dropped(&[]), Timestamp::ZERO);
+        let list_revisions = |history: &PurgeHistory| {
+            ["0", "1", "2"].map(|tenant| {
+                let last_purge = history.describe_last_purge(&create_namespace(tenant), Timestamp::ZERO);
+                last_purge.completion.map(|completion| completion.revision)
+            })
+        };
+        assert_eq!(list_revisions(&history), [Some(10), Some(20), None]);
+        history.record_completion(names.len() as u64, 30, Timestamp::ZERO);
+        assert_eq!(list_revisions(&history), [Some(10), Some(20), Some(30)]);
     }
 
     #[test]

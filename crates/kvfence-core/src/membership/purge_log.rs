@@ -40,13 +40,19 @@ pub(super) struct PurgeLog {
 impl PurgeLog {
     /// Begins with a `snapshot` of the whole log.
     pub fn new(snapshot: &Snapshot, now: Timestamp) -> Self {
-        let base = snapshot.purges.first().filter(|first| first.value.position.sequence > 1);
+        let first = snapshot.purges.first();
+        let first_sequence = first.map_or(1, |first| first.value.position.sequence);
+        let dropped = snapshot.dropped_purges.as_ref();
+        let dropped = dropped.filter(|dropped| dropped.last_position.sequence + 1 == first_sequence);
+        // Without the dropped purges, the first retained one stands for them.
+        let base = first.filter(|_| first_sequence > 1 && dropped.is_none());
+        let history = match dropped {
+            Some(dropped) => PurgeHistory::from_dropped(dropped, now),
+            None => PurgeHistory::new(base.map(|base| base.value.position).unwrap_or_default(), now),
+        };
         Self {
             purges: base.iter().map(|base| (base.value.clone(), base.entry.modify_revision)).collect(),
-            history: Arc::new(PurgeHistory::new(
-                base.map(|base| base.value.position).unwrap_or_default(),
-                now,
-            )),
+            history: Arc::new(history),
             completed_sequence: 0,
             assurance_revision: 0,
             unreported_counts: BTreeMap::new(),
@@ -54,10 +60,12 @@ impl PurgeLog {
     }
 
     /// Returns the reads of the purges and the completions that `log` lacks.
-    pub fn list_reads(log: Option<&Self>, keys: &RingKeys) -> [Selector; 2] {
+    pub fn list_reads(log: Option<&Self>, keys: &RingKeys) -> impl Iterator<Item = Selector> {
         let (last, completed) = log.map_or((0, 0), |log| (log.get_last_sequence(), log.completed_sequence));
         [(keys::PURGES, last), (keys::COMPLETIONS, completed)]
             .map(|(kind, known)| keys.select_numbers(kind, known.saturating_add(1), u64::MAX))
+            .into_iter()
+            .chain(log.is_none().then(|| Selector::Key(keys.format_key(keys::DROPPED_PURGES))))
     }
 
     /// Adds what [`PurgeLog::list_reads`] has returned, and returns the new purges.
@@ -134,6 +142,7 @@ impl PurgeLog {
         &self,
         requests: impl Iterator<Item = &'a PurgeRequest>,
         keys: &RingKeys,
+        is_store_restorable: bool,
         nonce: u64,
     ) -> Option<Transaction> {
         let previous = self.history.get_last_position();
@@ -158,6 +167,11 @@ impl PurgeLog {
                 [keys::PURGES, keys::COMPLETIONS]
                     .map(|kind| Write::Delete(keys.select_numbers(kind, 0, dropped + 1))),
             );
+            // On any other store, a restart of all nodes refuses all earlier state, so the value would have no use.
+            if !is_store_restorable {
+                let key = keys.format_key(keys::DROPPED_PURGES);
+                writes.push(put_value(key, &self.history.describe_dropped(&purges)));
+            }
         }
         let expected = (previous.sequence > 0).then(|| encode_value(&previous));
         Some(Transaction {
@@ -221,5 +235,37 @@ fn build_record(request: &PurgeRequest, previous: PurgePosition, keys: &RingKeys
         call_id: request.call_id,
         scope,
         are_old_nodes_stopped: request.are_old_nodes_stopped,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::MAX_NAME_BYTES;
+    use crate::membership::interface::MAX_CALL_COUNT;
+    use crate::membership::records::{DroppedPurge, DroppedPurges};
+    use crate::membership::store::MAX_TRANSACTION_BYTES;
+    use crate::ring::{Generation, RingVersion};
+
+    #[test]
+    fn largest_append_is_within_the_size_limit_of_a_transaction() {
+        let last_position = PurgePosition { sequence: 1 << 63, nonce: u64::MAX };
+        let base = DroppedPurge { sequence: last_position.sequence, completion_revision: Some(u64::MAX) };
+        let scopes = vec![(base, u64::MAX); MAX_RETAINED_PURGE_COUNT];
+        let history =
+            PurgeHistory::from_dropped(&DroppedPurges { last_position, base, scopes }, Timestamp::ZERO);
+        let log =
+            PurgeLog { history: history.into(), ..PurgeLog::new(&Snapshot::default(), Timestamp::ZERO) };
+        let name: Arc<str> = "n".repeat(MAX_NAME_BYTES).into();
+        let requests = Vec::from_iter((0..MAX_CALL_COUNT as u64).map(|index| PurgeRequest {
+            tenant: name.clone(),
+            model_version: Some(name.clone()),
+            call_id: u64::MAX - index,
+            ring_version: RingVersion::default(),
+            are_old_nodes_stopped: false,
+        }));
+        let append = log.plan_append(requests.iter(), &RingKeys::new(Generation([1; 16])), false, u64::MAX);
+        // The margin covers the condition on the member's heartbeat.
+        assert!(encode_value(&append.unwrap()).len() + 1024 < MAX_TRANSACTION_BYTES);
     }
 }

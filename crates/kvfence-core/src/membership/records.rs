@@ -143,6 +143,24 @@ pub(super) struct PurgeRecord {
     pub are_old_nodes_stopped: bool,
 }
 
+/// The value of [`keys::DROPPED_PURGES`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DroppedPurges {
+    /// The last purge that the log has dropped.
+    pub last_position: PurgePosition,
+    /// The last purge whose scope is unknown. It covers every scope.
+    pub base: DroppedPurge,
+    /// Of the purges after `base`, the last one of each scope in ascending order, with the scope's hash.
+    pub scopes: Vec<(DroppedPurge, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DroppedPurge {
+    pub sequence: u64,
+    /// A revision at which the purge was complete. With `None`, the next completion in the log covers it.
+    pub completion_revision: Option<u64>,
+}
+
 /// A peer's statement that a member's address does not lead to that member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddressReport {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use super::keys::{self, LINK_PREFIX, RingKeys, SUMMARY_PREFIX};
 use super::records::{
-    AddressReport, Fingerprint, FormatError, Heartbeat, LostRegistration, Progress, PurgeRecord,
-    Registration, Settings, Stored, Summary, decode_value,
+    AddressReport, DroppedPurges, Fingerprint, FormatError, Heartbeat, LostRegistration, Progress,
+    PurgeRecord, Registration, Settings, Stored, Summary, decode_value,
 };
 use super::store::Entry;
 use crate::ring::Generation;
@@ -28,6 +28,7 @@ pub(super) struct Snapshot {
     pub progress: Progress,
     /// In the order of the log.
     pub purges: Vec<Stored<PurgeRecord>>,
+    pub dropped_purges: Option<DroppedPurges>,
     /// The sequence number and the revision of each completion, in that order.
     pub completions: Vec<(u64, u64)>,
     /// The sum of the nodes' counts, by the purge's sequence number.
@@ -63,6 +64,7 @@ impl Snapshot {
             keys::SETTINGS => self.settings = Some(Stored::decode(entry)?),
             keys::MEMBER_VERSION => self.member_revision = Some(entry.modify_revision),
             keys::COMPACTION => self.has_compaction = true,
+            keys::DROPPED_PURGES => self.dropped_purges = Some(decode_value(entry)?),
             keys::PROGRESS => self.progress = decode_value(entry)?,
             _ if suffix.starts_with(keys::MEMBERS) => {
                 self.members.insert(suffix[keys::MEMBERS.len()..].into(), Stored::decode(entry)?);

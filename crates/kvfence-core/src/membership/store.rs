@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 /// Largest number of conditions, and of writes and reads together, in a transaction. It is etcd's
 /// default limit less one, which the etcd driver needs.
 pub const MAX_OPERATION_COUNT: usize = 127;
+/// Largest encoded transaction. An append of purges that also writes the dropped ones is the largest.
+pub const MAX_TRANSACTION_BYTES: usize = 256 << 10;
 
 /// Holds if `key` has the value `expected`; `None` stands for an absent key.
 ///

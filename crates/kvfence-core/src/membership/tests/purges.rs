@@ -192,35 +192,43 @@ fn log_keeps_the_last_purges_and_a_dropped_one_still_takes_effect() {
     }
 }
 
-/// Returns whether state from before `round_count` times 32 purges of another tenant is accepted after a restart of all nodes.
-fn accepts_state_after_restart(round_count: usize) -> bool {
-    let timing = Timing { member_timeout: SECOND * 3 / 10, ..Timing::default() };
-    let mut cluster = Cluster { timing, ..Cluster::create_new() }.start(1);
-    let (state_time, ring_revision) = (cluster.now, Some(cluster.read_ring().version.revision));
-    for round in 0..round_count as u64 {
-        let now = cluster.now;
-        (0..32).for_each(|index| {
-            cluster.access_machine(0).start_purge(index, create_request(round * 32 + index, false), now)
-        });
-        cluster.wait_until(SECOND * 2, |cluster| cluster.nodes[0].answers.len() == 32);
-        cluster.nodes[0].answers.clear();
+/// Completes `round_count` times 32 purges of one tenant on the last node.
+fn complete_purge_rounds(cluster: &mut Cluster, round_count: usize) {
+    let node_index = cluster.nodes.len() - 1;
+    for round in 0..round_count {
+        let (now, first_call_id) = (cluster.now, ((node_index << 16) + round * 32) as u64);
+        for index in 0..32 {
+            let request = create_request(first_call_id + index, false);
+            cluster.access_machine(node_index).start_purge(index, request, now);
+        }
+        cluster.wait_until(SECOND * 2, |cluster| cluster.nodes[node_index].answers.len() == 32);
+        assert!(cluster.nodes[node_index].answers.drain(..).all(|answer| answer.is_ok()));
     }
-    cluster.nodes[0].is_running = false;
-    let cluster = cluster.start(1);
-    let namespace = Namespace { tenant: "unpurged".into(), model_version: "v1".into(), block_bytes: 1 };
-    let state = EarlierState { age: cluster.now.duration_since(state_time), ring_revision };
-    cluster.nodes[1]
-        .history
-        .describe_last_purge(&namespace, cluster.now)
-        .admits_write(Duration::ZERO, Some(state))
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn purges_of_one_other_tenant_refuse_no_state_after_a_restart_of_all_nodes() {
-    assert!(accepts_state_after_restart(1));
-    assert!(
-        accepts_state_after_restart(MAX_RETAINED_PURGE_COUNT / 32 + 1),
-        "known issue: the state is refused"
-    );
+    let timing = Timing { member_timeout: SECOND * 3 / 10, ..Timing::default() };
+    let mut cluster = Cluster { timing, ..Cluster::create_new() }.start(1);
+    let (state_time, revision_before) = (cluster.now, cluster.read_ring().version.revision);
+    cluster.complete_purge(0, &PurgeRequest { tenant: "purged".into(), ..create_request(0, false) });
+    let revision_after = cluster.read_ring().version.revision;
+    // The third node writes the dropped purges that it has read from the store, and the fourth one reads them.
+    for round_count in [1, MAX_RETAINED_PURGE_COUNT / 32, 1] {
+        complete_purge_rounds(&mut cluster, round_count);
+        cluster.nodes.iter_mut().for_each(|node| node.is_running = false);
+        cluster = cluster.start(1);
+        let admits_state = |tenant: &str, revision| {
+            let namespace = Namespace { tenant: tenant.into(), model_version: "v1".into(), block_bytes: 1 };
+            let age = cluster.now.duration_since(state_time);
+            let history = &cluster.nodes.last().unwrap().history;
+            history
+                .describe_last_purge(&namespace, cluster.now)
+                .admits_write(Duration::ZERO, Some(EarlierState { age, ring_revision: Some(revision) }))
+        };
+        assert!(admits_state("unpurged", revision_before));
+        assert!(!admits_state("purged", revision_before));
+        assert!(admits_state("purged", revision_after));
+        assert!(!admits_state(&create_request(0, false).tenant, revision_after));
+    }
 }

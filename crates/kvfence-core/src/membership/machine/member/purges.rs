@@ -157,7 +157,9 @@ impl Member {
         process: &mut Process,
     ) -> impl Iterator<Item = Transaction> + use<> {
         let (keys, random) = (self.view.get_keys(), &mut process.random);
-        let append = self.log.plan_append(self.calls.iterate_unrecorded(), keys, random.generate_nonce());
+        let requests = self.calls.iterate_unrecorded();
+        let append =
+            self.log.plan_append(requests, keys, self.view.is_store_restorable(), random.generate_nonce());
         let complete_sequence =
             if self.run.is_witness() { self.final_waits.get_elapsed_sequence() } else { 0 };
         append.into_iter().chain(self.log.plan_completion(complete_sequence, keys, random.generate_nonce()))
