@@ -114,10 +114,11 @@ fn replaced_remover_list_counts_while_a_member_has_no_later_heartbeat() {
 /// Five of the replaced list's removers are down, and two of the current one's. The node does not read all heartbeats.
 #[test]
 fn replaced_remover_list_counts_until_a_restore_of_it_would_leave_no_voter() {
-    for (delay, is_epoch_kept) in [(SECOND * 4, false), (SECOND * 8, true)] {
+    for (delay, is_epoch_kept) in [(SECOND * 4, false), (SECOND * 11 / 2, false), (SECOND * 8, true)] {
         let mut cluster = Cluster::default().start(16);
         let removers = list_removers(&cluster);
         crash_nodes(&mut cluster, &removers[..3]);
+        cluster.wait_until(SECOND * 2, |cluster| cluster.nodes[0].ring.members.len() == 13);
         cluster.run_for(delay);
         removers[3..5].iter().for_each(|index| cluster.nodes[*index].is_running = false);
         assert_eq!(survives_outage(&mut cluster), is_epoch_kept);
