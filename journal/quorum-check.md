@@ -48,7 +48,7 @@ That replaces the test of whether the reporters have failed. For all rings the r
 | A revert can remove a node during its lease | Refuted for mixed timeouts, and fixed. It holds if no remover that has the store exchanges a message with the node. The runs prove an overlap of 1 s, and 5.5 s is its limit. |
 | Two copies of the store have two rings | Holds for nodes that do not reach each other. Refuted for the others: running processes know their former members, and the manual has no procedure that splits a ring. A known issue. |
 | Two restores within 6 s | Not refuted. etcd's term and cluster id do not help, because a copied data directory looks like a restart. |
-| Earlier state is refused after many purges | Holds for many scopes, with some bound. Refuted for purges of one scope and a restart of all nodes, because the store could keep the scopes too. A known issue, only on a coordinator with `--new-cluster`. |
+| Earlier state is refused after many purges | Holds for many scopes, with some bound. Refuted for purges of one scope and a restart of all nodes, because the store could keep the scopes too. It now [does](#dropped-purges-in-the-store). |
 | A restored store never repeats a version | Refuted, and fixed |
 
 ## The cost of a majority
@@ -85,3 +85,38 @@ None had wrong bytes, a hit after a purge, a hit from a removed epoch or a late 
 - The test of a replaced list had asserted the 7 s that are now fixed. It keeps its delays in a ring of 16, and a second one withholds one member's heartbeat.
 
 `membership_model`, `model`, `move_model` and `cache_model` pass.
+
+## A second review, of the fixes above
+
+By reading and by mutations, without real processes. No stale hit was found.
+
+| Fix | Verdict |
+|---|---|
+| Earlier retirement | The quorums still intersect. A restore that brings the list back undoes an acknowledged heartbeat or the registration of every member, which ends their epochs. A node that was lost or removed is not counted, but has a gap, and after a gap it neither votes nor counts stored votes on an earlier list. |
+| Longest member timeout | The maximum includes the record's own timeout, so a removal only becomes later. |
+| Nonce | It only makes more versions unequal. |
+| Undone rings | An earlier ring changes which nodes a client asks. A hit still needs the epoch's lease, and a purge waits for lost members. |
+
+**The replaced fault test was less strict.** Its delay began at the store's removal instead of the node's read of it. It now waits for that read, and has a third delay of 5.5 s. These values in place of the list's 6 s fail it:
+
+| Test | 2 s | 3 s | 4 s | 5 s | 8 s |
+|---|---|---|---|---|---|
+| Original | fails | fails | passes | passes | fails |
+| Replacement | fails | passes | passes | passes | fails |
+| Now | fails | fails | fails | fails | fails |
+
+A barrier that ignores the other members fails three tests. The membership tests of `kvfence-core` still pass if `compute_progress` accepts an outdated ring, so that condition rests on the reading.
+
+## Dropped purges in the store
+
+An append that drops purges now also writes `dropped-purges`: the scopes that the nodes keep, each with its completion's revision. The append is conditional on the last purge, so the value belongs to exactly the log that it is read with.
+Only a store that cannot be restored has it. On any other, a restart of all nodes refuses all earlier state anyway.
+
+With 4,096 scopes the value has about 70 KB (calculated), which exceeded a coordinator's limit of 64 KiB and would have blocked every later purge. The in-memory tests have no such limit. Members may now send 256 KiB, and a test builds the largest append.
+One key for each scope would write less, but needs a second eviction rule and 4,096 of a coordinator's 8,192 keys.
+
+## A former member on a copy of the store: not fixed
+
+A process would have to keep the addresses of the ended generation's members, and ask each for its generation before it completes a purge. One that serves in another generation would delay the purge, with a new `PurgeWaitCause`.
+Joiners must inherit the list, because any member can complete a purge, so it belongs in the new generation's keys. It also needs a rule that ends an entry: an unreachable address is a crashed node or a partition, and a reachable one can belong to another cluster by now.
+That is a new peer request, a new record and a new wait in the membership model. A check by only the surviving processes would pass the test, and fail again after one join.

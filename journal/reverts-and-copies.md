@@ -41,5 +41,5 @@ Either promise could be given up instead: every store error could end a witness,
 **A restart of all nodes.** The ring says whether its store can be restored. If not, revisions are issued once, and every epoch of the generation shares the client's ring history.
 
 **Dropped purges.** The last purge that the log had dropped stood for all scopes. A node now also keeps the last dropped purge of 4,096 scopes, and a joiner inherits them with the ages of the completions.
-A ring without a surviving node has only the log. Some limit must exist. Memory is bounded and scopes are not, so two different sets of purged scopes leave a node in the same state. Take a scope that is in only one of them:
+A store that cannot be restored [keeps them too](quorum-check.md#dropped-purges-in-the-store). Some limit must exist. Memory is bounded and scopes are not, so two different sets of purged scopes leave a node in the same state. Take a scope that is in only one of them:
 its earlier state must be refused after that set, so it is refused after the other too.
