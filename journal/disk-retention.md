@@ -55,3 +55,18 @@ The disk was virtual, and the machine had a load average of 60 to 170 on 32 core
 
 Apart from the first, these runs measure the lack of CPU time and not the policies. On that machine a read of 4 KiB from disk cost a node about 200 µs and 19 context switches,
 probably at the locks that 16 readers share with the I/O threads. A node then sheds stores, and each hole causes more work.
+
+## Real nodes on 32 cores
+
+Five runs of the manual's command side by side, each on 6 AMD EPYC cores, sharing one virtual disk. The host was busy: the virtual CPUs waited for a quarter of the time for which they ran.
+
+| Run | Amplification | Stores refused as `overloaded` | Restore p99, ms | Written, GB |
+|---|---|---|---|---|
+| Seed 7101 | 1.045 | 0 | 88 | 13.5 |
+| Seed 7102 | 1.060 | 1.3% | 114 | 13.4 |
+| Seed 7103 | 1.078 | 1.4% | 129 | 13.4 |
+| Seed 7101 beside single-use tenants, whose misses are in the denominator | 1.028 | 2.6% | 129 | 14.2 |
+| Seed 7101, memcached with extstore | 2.45 | 17% timed out | 39,846 | 46.8 |
+
+Only the run without refusals met 1.05. A time compression of 60 asks each node for the request rate of many, so the cost of a small read from disk decides. That cost is the next thing to fix:
+about 200 µs and 19 context switches under contention, where 16 readers and the I/O threads share two locks. memcached was saturated too, so its row shows no difference between the policies.
