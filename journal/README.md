@@ -381,3 +381,4 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A stored window lacks its first page](bugs/window-page-not-stored.md)
 - [Incoming writes made a node refuse reads](bugs/writes-throttle-reads.md)
 - [A breaker closed on a slow link, because its client had nothing to compare it with](bugs/breaker-closes-without-a-baseline.md)
+- [Link trials cost a very slow node its epoch](bugs/trials-delay-heartbeats.md)
