@@ -18,3 +18,5 @@ Smaller pings were not built: a traffic shaper's burst makes them look fast, so 
 
 **What remains.** The least send window of 64 KiB is a queue of 0.65 s at 100 kB/s, so one round beside a move can still exceed the timeout. Heartbeats need priority over payload, or a window
 that follows the limit. These two constants treat a symptom, and should go with that change.
+
+**The last change is reverted,** because breakers closed on a lossy link. dc442837 has its code.

@@ -173,14 +173,13 @@ impl Scheduler {
             (fraction > MAX_BACKGROUND_MOVE_FRACTION).then(|| fraction.midpoint(1.0).min(MAX_MOVE_FRACTION));
     }
 
-    /// Returns whether a ping on `connection` gets its payload, because that may show more than those of others have.
-    pub fn try_start_trial(&mut self, connection: ConnectionId, now: Timestamp) -> bool {
+    /// Whether the payload of a ping on `connection` would show nothing that the queued ones of others do not.
+    pub fn has_enough_trials(&self, connection: ConnectionId) -> bool {
         let share = self.shares.find(&None);
         let has_ping = |&&other: &&ConnectionId| {
             other != connection && self.flows[other].queues.iter().any(|queue| Some(queue.share) == share)
         };
-        let has_enough = self.backlogged.iter().filter(has_ping).count() >= MAX_TRIAL_COUNT;
-        self.monitor.limit().is_none() || !has_enough && self.monitor.try_start_trial(now)
+        self.monitor.limit().is_some() && self.backlogged.iter().filter(has_ping).count() >= MAX_TRIAL_COUNT
     }
 
     /// Whether the thread of `connection` should spend its time on reads alone. A full link sheds

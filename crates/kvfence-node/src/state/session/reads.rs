@@ -149,7 +149,7 @@ pub(super) fn admit_ping(
     payload_bytes: usize,
     now: Timestamp,
 ) -> Result<Option<Reply>, Rejection> {
-    if !transfers.scheduled().update(now, |scheduler, id, now| scheduler.try_start_trial(id, now)) {
+    if transfers.scheduled().update(now, |scheduler, id, _| scheduler.has_enough_trials(id)) {
         return Ok(Some(Reply::Pong { grant: node.get_grant(now) }));
     }
     let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
@@ -158,6 +158,6 @@ pub(super) fn admit_ping(
     let Decision { block_count: 1, transfer, .. } = transfers.admit(demand, now) else {
         return Err(Rejection::Overloaded);
     };
-    transfers.insert(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes, ends_at: None });
+    transfers.insert(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes });
     Ok(None)
 }

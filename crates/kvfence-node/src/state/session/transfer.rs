@@ -34,17 +34,9 @@ pub(super) struct Get {
     open_block: Option<(Arc<CommittedBlock>, usize)>,
 }
 
-/// A ping's payload ends after this time, which suffices to measure a link's rate. Its full size would fill a very slow
-/// link for many seconds, and the heartbeats behind that queue would be too late for the lease.
-const MAX_PING_DURATION: Duration = Duration::from_millis(400);
-
 pub(super) enum Transfer {
     Get(Get),
-    /// `ends_at` is set by the first payload.
-    Ping {
-        remaining_bytes: usize,
-        ends_at: Option<Timestamp>,
-    },
+    Ping { remaining_bytes: usize },
 }
 
 impl Transfer {
@@ -58,7 +50,7 @@ impl Transfer {
                 indexes.len() * get.block_bytes
                     + open_block.as_ref().map_or(0, |(_, sent)| get.block_bytes - sent)
             }
-            Self::Ping { remaining_bytes, .. } => *remaining_bytes,
+            Self::Ping { remaining_bytes } => *remaining_bytes,
         };
         byte_count as u64
     }
@@ -90,18 +82,13 @@ impl Transfer {
         now: Timestamp,
         mut emit: impl FnMut(Reply, Option<Payload>),
     ) -> usize {
-        let (remaining_bytes, ends_at) = match self {
+        let remaining_bytes = match self {
             Self::Get(get) => return get.emit_replies((node, disk_waits), max_bytes, now, emit),
-            Self::Ping { remaining_bytes, ends_at } => (remaining_bytes, ends_at),
+            Self::Ping { remaining_bytes } => remaining_bytes,
         };
-        if now >= *ends_at.get_or_insert(now + MAX_PING_DURATION) {
-            *remaining_bytes = 0;
-        }
         let byte_count = max_bytes.min(*remaining_bytes);
         *remaining_bytes -= byte_count;
-        if byte_count > 0 {
-            emit(Reply::Chunk, Some(Payload::Zeros(byte_count)));
-        }
+        emit(Reply::Chunk, Some(Payload::Zeros(byte_count)));
         if *remaining_bytes == 0 {
             emit(Reply::Pong { grant: node.get_grant(now) }, None);
         }
