@@ -126,3 +126,8 @@ A repetition with a later commit on another machine did not confirm that: its me
 | 4 | 1.82, 1.69, 1.90 | 1.79, 1.80, 1.84 | 2.34, 2.27, 2.46 | 2.29, 2.26, 2.48 |
 | 16 | 2.96, 3.06, 3.15 | 3.07, 3.20, 3.12 | 4.93, 4.83, 4.93 | 4.83, 4.99, 4.83 |
 | 80 | 7.62, 7.49, 8.16 | 7.42, 7.97, 7.46 | 17.8, 18.6, 17.9 | 18.3, 19.2, 17.9 |
+
+## After the window, the link statements and the new quorum
+
+dc442837 repeated the recomputation with seeds 1 to 3 on the same kind of machine, without alternating with 78f19f5. In GPU seconds: a crash 277, 227, 237; a join -3, -2, -2; a leave 7, 6, 3;
+a rolling restart 17, 20, 25. In one run, 480 nodes were ready after 11.3 s.

@@ -10,13 +10,13 @@ heartbeat's transaction timed out after 1 s. The earlier trials had the size of 
 |---|---|
 | None | 4 of 6 |
 | A ping's payload ends after 400 ms | 5 of 8. The pings of a dozen testers still followed each other. |
-| Also, rounds of trials are as far apart as a whole ping takes at the limit, up to 10 s | 1 of 8 |
+| Also, rounds of trials are as far apart as a whole ping takes at the limit, up to 10 s | 1 of 8. But breakers closed on a lossy link, so `lossy_node_with_and_without_host_caches` failed. |
+| Both only below a limit of 0.5 MB/s | 4 of 8, probably because the shaper's bursts raise the stated limit |
+| **Both only where a ping takes over 1 s at the limit** | 1 of 8 |
 
 Smaller pings were not built: a traffic shaper's burst makes them look fast, so they cannot show a repair.
 
-**Cost.** Clients return up to 10 s later to a repaired link that had under 0.4 MB/s. In one of the eight runs they still avoided the node 5 s after the repair, which that check counts as a failure.
+**Cost.** A repaired link that had under 4 MB/s waits up to 10 s longer for its next trial. In five of the last eight runs they still avoided the node 5 s after the repair, which that check counts as a failure.
 
 **What remains.** The least send window of 64 KiB is a queue of 0.65 s at 100 kB/s, so one round beside a move can still exceed the timeout. Heartbeats need priority over payload, or a window
-that follows the limit. These two constants treat a symptom, and should go with that change.
-
-**The last change is reverted,** because breakers closed on a lossy link. dc442837 has its code.
+that follows the limit. These constants treat a symptom, and should go with that change.

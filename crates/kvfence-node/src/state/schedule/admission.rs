@@ -173,13 +173,19 @@ impl Scheduler {
             (fraction > MAX_BACKGROUND_MOVE_FRACTION).then(|| fraction.midpoint(1.0).min(MAX_MOVE_FRACTION));
     }
 
-    /// Whether the payload of a ping on `connection` would show nothing that the queued ones of others do not.
-    pub fn has_enough_trials(&self, connection: ConnectionId) -> bool {
+    /// Whether a whole ping would fill the link for longer than a heartbeat's timeout.
+    pub fn is_link_very_slow(&self) -> bool {
+        self.monitor.is_very_slow()
+    }
+
+    /// Returns whether a ping on `connection` gets its payload, because that may show more than those of others have.
+    pub fn try_start_trial(&mut self, connection: ConnectionId, now: Timestamp) -> bool {
         let share = self.shares.find(&None);
         let has_ping = |&&other: &&ConnectionId| {
             other != connection && self.flows[other].queues.iter().any(|queue| Some(queue.share) == share)
         };
-        self.monitor.limit().is_some() && self.backlogged.iter().filter(has_ping).count() >= MAX_TRIAL_COUNT
+        let has_enough = self.backlogged.iter().filter(has_ping).count() >= MAX_TRIAL_COUNT;
+        self.monitor.limit().is_none() || !has_enough && self.monitor.try_start_trial(now)
     }
 
     /// Whether the thread of `connection` should spend its time on reads alone. A full link sheds

@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kvfence_core::limits::MAX_PING_BYTES;
 use kvfence_core::time::Timestamp;
 
 /// The sending time of one measurement.
@@ -34,6 +35,12 @@ const BURST_TIME: Duration = Duration::from_millis(2);
 const MAX_BURST_BYTES: u64 = 1 << 20;
 /// The episodes of the recent rate. They are few, so that it follows a change of all links before any node has a limit.
 const RECENT_EPISODE_COUNT: usize = 16;
+/// The trials that arrive within this time form one round.
+const TRIAL_ROUND_DURATION: Duration = Duration::from_millis(100);
+/// A repaired link waits at most this long for the next round.
+const MAX_TRIAL_ROUND_INTERVAL: Duration = Duration::from_secs(10);
+/// Below this many bytes per second, one ping takes longer than a heartbeat's timeout of 1 s.
+const VERY_SLOW_LIMIT: u64 = MAX_PING_BYTES as u64;
 
 /// The payload for one host from its first grant until it has no backlog, or for one [`PERIOD`].
 #[derive(Clone, Copy)]
@@ -93,12 +100,28 @@ pub(super) struct LinkMonitor {
     /// The rate and the gets' bytes of the last episodes, newest first.
     recent_episodes: VecDeque<(f64, u64)>,
     limit: Option<u64>,
+    trial_round_started_at: Option<Timestamp>,
 }
 
 impl LinkMonitor {
     /// The most bytes per second that the link carries; `None` unless that has made gets late.
     pub(super) fn limit(&self) -> Option<u64> {
         self.limit
+    }
+
+    pub(super) fn is_very_slow(&self) -> bool {
+        self.limit.is_some_and(|limit| limit < VERY_SLOW_LIMIT)
+    }
+
+    /// Returns whether a trial may start. Each client tests a slow link, and on a very slow one they would together
+    /// keep a queue in front of the node's heartbeats. So rounds are as far apart as a whole ping takes there.
+    pub(super) fn try_start_trial(&mut self, now: Timestamp) -> bool {
+        let Some(limit) = self.limit.filter(|_| self.is_very_slow()) else { return true };
+        let interval = Duration::from_secs_f64(MAX_PING_BYTES as f64 / limit.max(1) as f64);
+        let interval = interval.min(MAX_TRIAL_ROUND_INTERVAL);
+        let started_at = self.trial_round_started_at.filter(|&time| now < time + interval).unwrap_or(now);
+        self.trial_round_started_at = Some(started_at);
+        now < started_at + TRIAL_ROUND_DURATION
     }
 
     /// Returns the recent rate in bytes per second, or 0 before the first get.
@@ -210,6 +233,19 @@ mod tests {
         let mut monitor = LinkMonitor::default();
         send_burst(&mut monitor);
         assert!((LINK_RATE / 2..=LINK_RATE).contains(&monitor.compute_recent_rate()));
+    }
+
+    #[test]
+    fn trials_leave_a_very_slow_link_idle_for_longer_than_a_lease_and_never_wait_on_a_fast_one() {
+        let list_trial_times = |limit| {
+            let mut monitor = LinkMonitor { limit, ..LinkMonitor::default() };
+            let mut may_start =
+                |millis| monitor.try_start_trial(Timestamp::ZERO + Duration::from_millis(millis));
+            Vec::from_iter((0..12_000).step_by(50).filter(|&millis| may_start(millis)))
+        };
+        assert_eq!(list_trial_times(Some(100_000)), [0, 50, 10_000, 10_050]);
+        assert_eq!(list_trial_times(Some(LINK_RATE)).len(), 240);
+        assert_eq!(list_trial_times(None).len(), 240);
     }
 
     #[test]

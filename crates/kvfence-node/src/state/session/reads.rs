@@ -141,6 +141,9 @@ pub(super) fn measure_link(node: &NodeState, now: Timestamp) -> Reply {
     })
 }
 
+/// On a very slow link, a ping's payload ends after this time, which suffices to measure the rate.
+const SHORT_PING_DURATION: Duration = Duration::from_millis(400);
+
 /// Returns the reply if it has no payload.
 pub(super) fn admit_ping(
     node: &NodeState,
@@ -149,7 +152,7 @@ pub(super) fn admit_ping(
     payload_bytes: usize,
     now: Timestamp,
 ) -> Result<Option<Reply>, Rejection> {
-    if transfers.scheduled().update(now, |scheduler, id, _| scheduler.has_enough_trials(id)) {
+    if !transfers.scheduled().update(now, |scheduler, id, now| scheduler.try_start_trial(id, now)) {
         return Ok(Some(Reply::Pong { grant: node.get_grant(now) }));
     }
     let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
@@ -158,6 +161,8 @@ pub(super) fn admit_ping(
     let Decision { block_count: 1, transfer, .. } = transfers.admit(demand, now) else {
         return Err(Rejection::Overloaded);
     };
-    transfers.insert(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes });
+    let is_very_slow = transfers.scheduled().update(now, |scheduler, _, _| scheduler.is_link_very_slow());
+    let ends_at = is_very_slow.then(|| now + SHORT_PING_DURATION);
+    transfers.insert(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes, ends_at });
     Ok(None)
 }

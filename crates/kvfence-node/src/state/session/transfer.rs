@@ -36,7 +36,11 @@ pub(super) struct Get {
 
 pub(super) enum Transfer {
     Get(Get),
-    Ping { remaining_bytes: usize },
+    /// At `ends_at`, the rest of the payload is omitted.
+    Ping {
+        remaining_bytes: usize,
+        ends_at: Option<Timestamp>,
+    },
 }
 
 impl Transfer {
@@ -50,7 +54,7 @@ impl Transfer {
                 indexes.len() * get.block_bytes
                     + open_block.as_ref().map_or(0, |(_, sent)| get.block_bytes - sent)
             }
-            Self::Ping { remaining_bytes } => *remaining_bytes,
+            Self::Ping { remaining_bytes, .. } => *remaining_bytes,
         };
         byte_count as u64
     }
@@ -82,13 +86,18 @@ impl Transfer {
         now: Timestamp,
         mut emit: impl FnMut(Reply, Option<Payload>),
     ) -> usize {
-        let remaining_bytes = match self {
+        let (remaining_bytes, ends_at) = match self {
             Self::Get(get) => return get.emit_replies((node, disk_waits), max_bytes, now, emit),
-            Self::Ping { remaining_bytes } => remaining_bytes,
+            Self::Ping { remaining_bytes, ends_at } => (remaining_bytes, ends_at),
         };
+        if ends_at.is_some_and(|time| now >= time) {
+            *remaining_bytes = 0;
+        }
         let byte_count = max_bytes.min(*remaining_bytes);
         *remaining_bytes -= byte_count;
-        emit(Reply::Chunk, Some(Payload::Zeros(byte_count)));
+        if byte_count > 0 {
+            emit(Reply::Chunk, Some(Payload::Zeros(byte_count)));
+        }
         if *remaining_bytes == 0 {
             emit(Reply::Pong { grant: node.get_grant(now) }, None);
         }
