@@ -11,7 +11,7 @@ use std::time::Duration;
 pub use crate::purge;
 use crate::purge::{PurgeReply, PurgeRequest};
 use moves::{MoveRequest, Offer};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::checksum::Checksum;
 use crate::identity::Namespace;
@@ -28,6 +28,12 @@ pub const POPULARITY_PER_USE: u32 = 256;
 pub const POPULARITY_HALF_LIFE: Duration = Duration::from_secs(30);
 /// The time between two [`Reply::Waiting`] frames.
 pub const WAITING_INTERVAL: Duration = Duration::from_millis(50);
+/// A longer announced wait is decoded as this one, so that sums and multiples of waits cannot overflow.
+const MAX_WAIT: Duration = Duration::from_secs(u32::MAX as u64);
+
+fn deserialize_wait<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    Ok(Duration::deserialize(deserializer)?.min(MAX_WAIT))
+}
 
 /// The blocks that a data request is about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +77,7 @@ pub struct DiskProbe {
     /// For each key, whether its block is only on a drive. It is empty if no block is.
     pub is_on_disk: Vec<bool>,
     /// The time after which the read of such a block would start. It says nothing about the blocks in memory.
+    #[serde(deserialize_with = "deserialize_wait")]
     pub wait: Duration,
 }
 
@@ -198,13 +205,18 @@ pub enum Reply {
     /// payload that all gets have asked of the node; it halves in [`POPULARITY_HALF_LIFE`].
     Probed {
         grant: LeaseGrant,
+        #[serde(deserialize_with = "deserialize_wait")]
         wait: Duration,
         demand_bytes: u64,
         commits: Vec<Option<Commit>>,
         disk: DiskProbe,
     },
     /// The decision on each block of a get. The first queued block is expected to start after `wait`.
-    Admitted { wait: Duration, admissions: Vec<Admission> },
+    Admitted {
+        #[serde(deserialize_with = "deserialize_wait")]
+        wait: Duration,
+        admissions: Vec<Admission>,
+    },
     /// Block `index` of a get. The payload is its start, and [`Reply::Chunk`]s with the same request id carry the
     /// rest. Until its last byte, only frames without payload come in between.
     Block { index: u32, grant: LeaseGrant, key: BlockKey, commit: Commit },

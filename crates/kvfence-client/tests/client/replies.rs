@@ -261,3 +261,28 @@ fn block_with_a_wrong_checksum_is_reported_to_its_node() {
         Request::ReportCorruption { namespace: keys.identity().namespace().clone(), key: keys.keys()[0] };
     wait_until(|| node.count_requests(|request| *request == expected) == 1);
 }
+
+#[test]
+fn longest_durations_in_replies_leave_the_restore_intact() {
+    let node = MockNode::start(|request| {
+        let mut replies = serve_hits(request);
+        for reply in &mut replies {
+            match reply {
+                Reply::Admitted { wait, .. } => *wait = Duration::MAX,
+                Reply::Block { grant, commit, .. } => {
+                    (grant.remaining, commit.remaining_age) = (Duration::MAX, Some(Duration::MAX));
+                }
+                Reply::Probed { grant, wait, disk, .. } => {
+                    (grant.remaining, *wait, disk.wait) = (Duration::MAX, Duration::MAX, Duration::MAX);
+                }
+                _ => {}
+            }
+        }
+        replies
+    });
+    let client = node.connect();
+    assert_eq!(list_results(&restore_blocks(&client, 2)), [(Status::Hit, Reason::Ok); 2]);
+    // The announced wait makes the next restore probe first.
+    assert_eq!(list_results(&restore_blocks(&client, 2))[0].1, Reason::Overloaded);
+    assert_eq!(node.count_requests(|request| matches!(request, Request::Probe { .. })), 1);
+}
