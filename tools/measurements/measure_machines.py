@@ -1,7 +1,8 @@
 """Shows where the time of each machine goes during a run on several machines.
 
-Start `record > ROLE-INDEX.jsonl` on each machine before the run, and end it with SIGTERM. `summarize` then prints each
-role's median, 90th percentile and maximum over its machines, for the given part of the run. The clocks must agree.
+Start `record > ROLE-INDEX.jsonl` on each machine before the run, and end it with SIGTERM. `summarize` then
+prints each role's median, 90th percentile and maximum over its machines, for the given part of the run.
+The machines' clocks must agree.
 """
 
 import argparse
