@@ -236,8 +236,9 @@ pub enum Reply {
         last_purge: LastPurge,
         has_max_age: bool,
     },
-    /// The outcome of a commit. A [`Reply::Rejected`] in its place means that nothing was committed.
-    Committed { grant: LeaseGrant, outcome: CommitOutcome },
+    /// The outcome of a commit. A [`Reply::Rejected`] in its place means that nothing was committed. `commit` is
+    /// present if this attempt's bytes became the block, so that the writer's host cache can keep them.
+    Committed { grant: LeaseGrant, outcome: CommitOutcome, commit: Option<Commit> },
     /// The state of a purge.
     Purge(PurgeReply),
     /// Sent with request id 0 when the node's ring version changes.

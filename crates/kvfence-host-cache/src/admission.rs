@@ -1,17 +1,22 @@
-//! A block that a restore passes to the cache's thread.
+//! The blocks that restores and stores pass to the cache's thread.
 
 use std::sync::Arc;
 
-use memmap2::MmapMut;
+use kvfence_core::checksum::BlockHasher;
+use kvfence_core::message::Commit;
+use kvfence_core::ring::Epoch;
+use kvfence_core::time::Timestamp;
+use kvfence_net::copy::{copy_and_hash, hash_bytes};
 
-use crate::backlog::{Candidate, Job};
+use crate::backlog::{Buffer, Candidate, Job};
 use crate::directory::Directory;
+use crate::record::Record;
 
 /// A private copy of a block that is arriving. No method accesses a file. Dropping it aborts the admission.
 pub struct Admission {
     directory: Arc<Directory>,
     /// `None` once the block is published.
-    block: Option<(Candidate, MmapMut)>,
+    block: Option<(Candidate, Buffer)>,
     /// Exceeds the block's size after too many bytes.
     written_bytes: usize,
 }
@@ -24,18 +29,23 @@ impl Admission {
         Some(Self { directory: directory.clone(), block: Some((candidate, buffer)), written_bytes: 0 })
     }
 
+    /// Returns the memory of the next `byte_count` bytes. More bytes than the block has abort the admission.
+    fn advance(&mut self, byte_count: usize) -> Option<&mut [u8]> {
+        let range = self.written_bytes..self.written_bytes.saturating_add(byte_count);
+        self.written_bytes = range.end;
+        self.block.as_mut()?.1.bytes.get_mut(range)
+    }
+
     /// Appends `bytes`. More bytes than the block has abort the admission.
     pub fn write(&mut self, bytes: &[u8]) {
-        let range = self.written_bytes..self.written_bytes.saturating_add(bytes.len());
-        self.written_bytes = range.end;
-        if let Some(target) = self.block.as_mut().and_then(|(_, buffer)| buffer.get_mut(range)) {
+        if let Some(target) = self.advance(bytes.len()) {
             target.copy_from_slice(bytes);
         }
     }
 
     /// Has the cache's thread insert the block, if all of it was written. Call it only for an accepted hit.
     pub fn publish(mut self) {
-        let is_complete = |(_, buffer): &mut (_, MmapMut)| buffer.len() == self.written_bytes;
+        let is_complete = |(_, buffer): &mut (_, Buffer)| buffer.bytes.len() == self.written_bytes;
         if !self.directory.is_inherited()
             && let Some((candidate, buffer)) = self.block.take_if(is_complete)
         {
@@ -46,8 +56,32 @@ impl Admission {
 
 impl Drop for Admission {
     fn drop(&mut self) {
-        if let Some((candidate, buffer)) = self.block.take().filter(|_| !self.directory.is_inherited()) {
-            self.directory.backlog.release_buffer(&candidate, buffer);
+        if let Some((_, buffer)) = self.block.take().filter(|_| !self.directory.is_inherited()) {
+            self.directory.backlog.release_buffer(buffer);
         }
+    }
+}
+
+/// A private copy of a block that is being stored. It has no epoch and no commit id until its node confirms the commit.
+pub struct StoredCopy(pub(crate) Admission);
+
+impl StoredCopy {
+    /// Appends `bytes`, and adds them to `hasher` in the same pass.
+    pub fn write_and_hash(&mut self, bytes: &[u8], hasher: &mut BlockHasher) {
+        match self.0.advance(bytes.len()) {
+            Some(target) => copy_and_hash(target, bytes, hasher),
+            None => hash_bytes(bytes, hasher),
+        }
+    }
+
+    /// Has the cache's thread insert the block. Call it only if the node with `epoch` has made these bytes `commit`, in
+    /// answer to a request that was sent at `sent_at`.
+    pub fn publish_commit(mut self, epoch: Epoch, commit: &Commit, sent_at: Timestamp) {
+        if let Some((Candidate { record, .. }, _)) = &mut self.0.block {
+            let (label, popularity) = (record.label.replace_epoch(&epoch), record.popularity);
+            *record =
+                Record { label, commit_id: commit.id.0, popularity, ..record.apply_answer(commit, sent_at) };
+        }
+        self.0.publish();
     }
 }

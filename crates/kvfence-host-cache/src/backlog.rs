@@ -1,6 +1,6 @@
-//! The writes that restores leave to the cache's thread, and the limits of their memory and CPU time.
+//! The writes that calls leave to the cache's thread, and the limits of their memory and CPU time.
 //!
-//! A file's writes wait for each other and for its growth, so no restore writes to a file. At a limit, the work is
+//! A file's writes wait for each other and for its growth, so no call writes to a file. At a limit, the work is
 //! dropped: a block that is needed again gets another chance.
 
 use std::collections::{HashSet, VecDeque};
@@ -36,8 +36,15 @@ pub(crate) struct Candidate {
     pub(crate) record: Record,
 }
 
+/// The private memory of one block.
+pub(crate) struct Buffer {
+    pub(crate) bytes: MmapMut,
+    /// Its entry in [`State::labels`].
+    hash: u64,
+}
+
 pub(crate) enum Job {
-    Insert(Candidate, MmapMut),
+    Insert(Candidate, Buffer),
     RecordHit(Arc<Table>, Slot, Hit),
     Invalidate(Arc<Table>, Slot),
     Notify(SyncSender<()>),
@@ -82,7 +89,7 @@ impl Backlog {
     }
 
     /// Returns a buffer of the size of `candidate`, unless that block has one already or a limit is reached.
-    pub(crate) fn acquire_buffer(&self, candidate: &Candidate) -> Option<MmapMut> {
+    pub(crate) fn acquire_buffer(&self, candidate: &Candidate) -> Option<Buffer> {
         let (hash, block_bytes) = (candidate.record.label.compute_hash(), candidate.namespace.block_bytes);
         let (buffer_bytes, now) = (compute_buffer_bytes(block_bytes), Instant::now());
         let mut state = self.state.lock();
@@ -94,7 +101,7 @@ impl Backlog {
         }
         if let Some(index) = state.spare_buffers.iter().rposition(|(buffer, _)| buffer.len() == block_bytes) {
             state.labels.insert(hash);
-            return state.spare_buffers.remove(index).map(|(buffer, _)| buffer);
+            return state.spare_buffers.remove(index).map(|(bytes, _)| Buffer { bytes, hash });
         }
         if state.buffer_bytes >= self.max_buffer_bytes {
             return None;
@@ -108,14 +115,14 @@ impl Backlog {
             state.labels.remove(&hash);
             state.buffer_bytes -= buffer_bytes;
         }
-        buffer.ok()
+        buffer.ok().map(|bytes| Buffer { bytes, hash })
     }
 
-    pub(crate) fn release_buffer(&self, candidate: &Candidate, buffer: MmapMut) {
+    pub(crate) fn release_buffer(&self, buffer: Buffer) {
         let now = Instant::now();
         let mut state = self.state.lock();
-        state.labels.remove(&candidate.record.label.compute_hash());
-        state.spare_buffers.push_back((buffer, now));
+        state.labels.remove(&buffer.hash);
+        state.spare_buffers.push_back((buffer.bytes, now));
     }
 
     /// Unmaps the buffers that have been spare for [`SPARE_BUFFER_TIMEOUT`].

@@ -96,7 +96,7 @@ impl Candidate {
         dropped: Option<(Label, Priority)>,
     ) -> bool {
         if let Some((label, _)) = dropped.filter(|_| table.demand.is_full()) {
-            directory.policy.lock().record_drop(label.compute_hash(), table.layout.slot_bytes);
+            directory.policy.lock().record_drop(label.compute_key_hash(), table.layout.slot_bytes);
         }
         let lost_priority = dropped.map_or(0, |(_, priority)| priority);
         let may_gain_memory = table.demand.record_attempt(self.record.label.compute_hash(), lost_priority);

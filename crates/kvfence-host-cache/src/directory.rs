@@ -61,9 +61,9 @@ impl Directory {
         Self {
             status: Mutex::new(Status { capacity_bytes: settings.capacity_bytes, ..Status::default() }),
             backlog: Backlog::new(settings.capacity_bytes),
+            policy: Mutex::new(Policy::new(settings.capacity_bytes)),
             needs_growth: AtomicBool::new(false),
             settings,
-            policy: Mutex::default(),
             tables: RwLock::default(),
             requested_files: Mutex::default(),
             fork_guard: forkguard::new(),

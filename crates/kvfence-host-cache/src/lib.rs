@@ -39,7 +39,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-pub use admission::Admission;
+pub use admission::{Admission, StoredCopy};
 use backlog::{Candidate, Job};
 use clock::read_time_ms;
 use directory::Directory;
@@ -48,7 +48,7 @@ pub use file::{Cleared, clear};
 pub use insertion::Insertion;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Commit, CommitId};
+use kvfence_core::message::{Commit, CommitId, POPULARITY_PER_USE};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_net::sync::RwLock;
@@ -73,6 +73,10 @@ impl CacheKey<'_> {
     fn to_label(self) -> Label {
         Label::new(self.namespace, self.key, &self.epoch)
     }
+}
+
+fn compute_slot_bytes(namespace: &Namespace) -> usize {
+    namespace.block_bytes.next_multiple_of(rustix::param::page_size())
 }
 
 /// One client's access to the host cache.
@@ -189,6 +193,23 @@ impl HostCache {
         self.create_candidate(cache_key, commit, sent_at)?.claim_slot(&self.directory).ok()
     }
 
+    /// Begins to copy a block that is being stored, if this process tends to restore what it stores, and on the
+    /// conditions of [`Self::begin_admission`]. The store then counts as one use. It accesses no file.
+    pub fn begin_store(&self, namespace: &Namespace, key: &BlockKey) -> Option<StoredCopy> {
+        self.may_access(namespace).then_some(())?;
+        let label = Label::create_without_epoch(namespace, key);
+        let protected_until_ms = {
+            let mut policy = self.directory.policy.lock();
+            policy.record_store(label.compute_key_hash(), compute_slot_bytes(namespace)).then_some(())?;
+            policy.compute_protection_end(read_time_ms())
+        };
+        let record = Record::new(Phase::Valid, label, CommitId(0));
+        let record = Record { popularity: POPULARITY_PER_USE, protected_until_ms, ..record };
+        let candidate =
+            Candidate { cluster_name: self.cluster_name.clone(), namespace: namespace.clone(), record };
+        Admission::begin(&self.directory, candidate).map(StoredCopy)
+    }
+
     /// Records a miss of `cache_key`.
     fn create_candidate(
         &self,
@@ -202,10 +223,7 @@ impl HostCache {
             return None;
         }
         let mut policy = self.directory.policy.lock();
-        policy.record_miss(
-            label.compute_hash(),
-            namespace.block_bytes.next_multiple_of(rustix::param::page_size()),
-        );
+        policy.record_miss(label.compute_key_hash(), compute_slot_bytes(namespace));
         record.protected_until_ms = policy.compute_protection_end(now_ms);
         Some(Candidate { cluster_name: self.cluster_name.clone(), namespace: namespace.clone(), record })
     }

@@ -6,8 +6,13 @@
 //!
 //! The time adapts as in ARC. It grows with the requests for blocks that were just refused or evicted, and shrinks
 //! with the hits on the next victims. `journal/host-cache-policy.md` has the hit rates.
+//!
+//! A store counts as a use if enough of the process's recent stores have come back to it in a restore. That share does
+//! not depend on whether they were kept, so the decision cannot confirm itself.
 
-use std::collections::{HashMap, VecDeque};
+mod recent_blocks;
+
+use recent_blocks::RecentBlocks;
 
 /// A newcomer can take a slot of lower priority than its own.
 pub(crate) type Priority = u64;
@@ -27,8 +32,11 @@ const MAX_WINDOW_SHARE: f64 = 0.5;
 /// Bounds how long the copies of a nearly idle period can displace those of a busy one. Over longer times,
 /// the decay of the popularity favours recent use by itself.
 const MAX_PROTECTION_MS: f64 = 30_000.0;
-/// About this many of the dropped blocks are sampled.
-const SAMPLE_COUNT: f64 = 1024.0;
+/// Stores are kept if the process restores at least this share of them. Random routing stays far below it, and a router
+/// that keeps conversations on one engine far above; `journal/host-cache-stores.md` has the figures.
+const MIN_STORE_REUSE_SHARE: f64 = 0.25;
+/// The sums of that share halve while this share of the capacity is stored.
+const STORE_HALF_LIFE_SHARE: f64 = 0.125;
 /// The most priorities that a [`Margin`] samples. It keeps at least half as many.
 const MAX_MARGIN_SAMPLE_COUNT: usize = 2048;
 const MISS_RATE_HALF_LIFE_MS: f64 = 20_000.0;
@@ -52,11 +60,13 @@ pub(crate) struct Policy {
     /// A copy stays protected for as long as this share of the cache takes to be missed.
     window_share: f64,
     protection_ms: u64,
-    /// The hashes of the sampled blocks that were last dropped, each with the bytes that it stands for.
-    dropped_blocks: VecDeque<(u64, f64)>,
-    /// How often each hash is in `dropped_blocks`.
-    drop_counts: HashMap<u64, u32>,
-    dropped_bytes: f64,
+    dropped_blocks: RecentBlocks,
+    /// The stored blocks that have not been restored, up to the largest window of a cache of `capacity_bytes`.
+    stored_blocks: RecentBlocks,
+    capacity_bytes: f64,
+    /// Decaying sums, whose ratio is the share of the stores that are restored.
+    restored_store_bytes: f64,
+    stored_bytes: f64,
     /// Decaying sums, whose ratio is the miss rate.
     missed_bytes: f64,
     elapsed_ms: f64,
@@ -64,13 +74,20 @@ pub(crate) struct Policy {
 }
 
 impl Policy {
+    pub(crate) fn new(capacity_bytes: u64) -> Self {
+        let mut policy = Self { capacity_bytes: capacity_bytes as f64, ..Self::default() };
+        policy.stored_blocks.max_bytes = MAX_WINDOW_SHARE * policy.capacity_bytes;
+        policy
+    }
+
     /// Returns the end of the protection of a copy that is used at `now_ms`, or 0 for none.
     pub(crate) fn compute_protection_end(&self, now_ms: u64) -> u64 {
         if self.protection_ms == 0 { 0 } else { now_ms.saturating_add(self.protection_ms) }
     }
 
     /// Records a hit on a copy that had `priority`.
-    pub(crate) fn record_hit(&mut self, priority: Priority, byte_count: usize) {
+    pub(crate) fn record_hit(&mut self, hash: u64, priority: Priority, byte_count: usize) {
+        self.restored_store_bytes += self.stored_blocks.take(hash, byte_count);
         if priority <= self.margin_priority {
             self.resize_window(-(byte_count as f64));
         }
@@ -78,33 +95,27 @@ impl Policy {
 
     /// Records a request for a block that has no copy.
     pub(crate) fn record_miss(&mut self, hash: u64, byte_count: usize) {
+        self.restored_store_bytes += self.stored_blocks.take(hash, byte_count);
         self.missed_bytes += byte_count as f64;
-        if self.drop_counts.contains_key(&hash) {
-            self.resize_window((byte_count as u64 * self.compute_sample_interval(byte_count)) as f64);
+        self.resize_window(self.dropped_blocks.find(hash, byte_count));
+    }
+
+    /// Records a store, and returns whether it counts as a use.
+    pub(crate) fn record_store(&mut self, hash: u64, byte_count: usize) -> bool {
+        let is_use = self.restored_store_bytes > MIN_STORE_REUSE_SHARE * self.stored_bytes;
+        let sample_bytes = self.stored_blocks.insert(hash, byte_count);
+        let decay = (-sample_bytes / (STORE_HALF_LIFE_SHARE * self.capacity_bytes)).exp2();
+        self.stored_bytes = self.stored_bytes * decay + sample_bytes;
+        self.restored_store_bytes *= decay;
+        if is_use {
+            self.missed_bytes += byte_count as f64;
         }
+        is_use
     }
 
     /// Records that a block was refused or evicted for lack of room.
     pub(crate) fn record_drop(&mut self, hash: u64, byte_count: usize) {
-        let interval = self.compute_sample_interval(byte_count);
-        if !(hash >> 16).is_multiple_of(interval) {
-            return;
-        }
-        let sample_bytes = (byte_count as u64 * interval) as f64;
-        self.dropped_blocks.push_back((hash, sample_bytes));
-        *self.drop_counts.entry(hash).or_default() += 1;
-        self.dropped_bytes += sample_bytes;
-        while self.dropped_bytes > self.cache_bytes * DROPPED_SHARE
-            && let Some((hash, sample_bytes)) = self.dropped_blocks.pop_front()
-        {
-            self.dropped_bytes -= sample_bytes;
-            let count = self.drop_counts.remove(&hash).map_or(0, |count| count - 1);
-            self.drop_counts.extend((count > 0).then_some((hash, count)));
-        }
-    }
-
-    fn compute_sample_interval(&self, byte_count: usize) -> u64 {
-        ((self.cache_bytes * DROPPED_SHARE / byte_count as f64 / SAMPLE_COUNT).ceil() as u64).max(1)
+        self.dropped_blocks.insert(hash, byte_count);
     }
 
     fn resize_window(&mut self, byte_count: f64) {
@@ -115,6 +126,7 @@ impl Policy {
     /// Runs after each sweep.
     pub(crate) fn update(&mut self, margin: Margin, now_ms: u64) {
         (self.cache_bytes, self.margin_priority) = (margin.cache_bytes as f64, margin.compute_priority());
+        self.dropped_blocks.max_bytes = DROPPED_SHARE * self.cache_bytes;
         let interval_ms = now_ms.saturating_sub(std::mem::replace(&mut self.updated_at_ms, now_ms)) as f64;
         let interval_ms = interval_ms.min(MISS_RATE_HALF_LIFE_MS);
         self.elapsed_ms += interval_ms;

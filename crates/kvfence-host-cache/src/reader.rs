@@ -80,7 +80,8 @@ impl Reader {
         let now_ms = read_time_ms();
         let protected_until_ms = {
             let mut policy = directory.policy.lock();
-            policy.record_hit(table.get_priority(&slot.record, now_ms), table.layout.slot_bytes);
+            let hash = slot.record.label.compute_key_hash();
+            policy.record_hit(hash, table.get_priority(&slot.record, now_ms), table.layout.slot_bytes);
             policy.compute_protection_end(now_ms)
         };
         table.record_use();

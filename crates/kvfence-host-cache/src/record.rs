@@ -37,10 +37,27 @@ pub(crate) struct Label([u64; LABEL_WORDS]);
 
 impl Label {
     pub(crate) fn new(namespace: &Namespace, key: &BlockKey, epoch: &Epoch) -> Self {
-        let mut words = [0, 0, 0, 0, 0, 0, epoch.revision, epoch.incarnation, hash_namespace(namespace)];
-        let chunks = key.0.as_chunks().0.iter().chain(epoch.generation.0.as_chunks().0);
-        words.iter_mut().zip(chunks).for_each(|(word, bytes)| *word = u64::from_le_bytes(*bytes));
+        Self::create_without_epoch(namespace, key).replace_epoch(epoch)
+    }
+
+    pub(crate) fn create_without_epoch(namespace: &Namespace, key: &BlockKey) -> Self {
+        let mut words = [0, 0, 0, 0, 0, 0, 0, 0, hash_namespace(namespace)];
+        words
+            .iter_mut()
+            .zip(key.0.as_chunks().0)
+            .for_each(|(word, bytes)| *word = u64::from_le_bytes(*bytes));
         Self(words)
+    }
+
+    pub(crate) fn replace_epoch(mut self, epoch: &Epoch) -> Self {
+        let get_word = |index: usize| u64::from_le_bytes(epoch.generation.0.as_chunks().0[index]);
+        self.0[4..8].copy_from_slice(&[get_word(0), get_word(1), epoch.revision, epoch.incarnation]);
+        self
+    }
+
+    /// Returns a hash of the key alone, which a store knows before its node has answered.
+    pub(crate) fn compute_key_hash(&self) -> u64 {
+        hash_words(&self.0[..4])
     }
 
     pub(crate) fn decode(&self) -> (Epoch, BlockKey) {

@@ -131,8 +131,8 @@ impl Worker {
         while let Some(job) = directory.backlog.pop_job() {
             match job {
                 Job::Insert(candidate, buffer) => {
-                    self.insert_block(directory, &candidate, &buffer);
-                    directory.backlog.release_buffer(&candidate, buffer);
+                    self.insert_block(directory, &candidate, &buffer.bytes);
+                    directory.backlog.release_buffer(buffer);
                 }
                 Job::RecordHit(table, slot, hit) => hit.write(&table, &slot),
                 Job::Invalidate(table, slot) => table.invalidate_slot(&slot),

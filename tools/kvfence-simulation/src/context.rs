@@ -82,6 +82,8 @@ pub struct Settings {
     pub clients_per_host: usize,
     /// The capacity of each host cache in blocks; 0 turns it off.
     pub host_cache_blocks: usize,
+    /// Whether host caches keep the blocks that their clients store, as they do once they have seen such blocks return.
+    pub keeps_stores: bool,
     /// Every client's `stall_timeout`.
     pub stall_timeout: Duration,
     /// With `None`, nodes take no CPU time.
@@ -119,6 +121,7 @@ impl Settings {
             workload: Workload::FEW_BLOCKS,
             clients_per_host: 1,
             host_cache_blocks: 0,
+            keeps_stores: false,
             stall_timeout: kvfence_client::ClientConfig::new([""]).stall_timeout,
             cpu_costs: None,
             node_link: Link::from_gigabits(25.0),

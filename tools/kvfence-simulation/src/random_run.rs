@@ -129,6 +129,7 @@ fn run_extended_schedule(
     settings.run_layout.run_length = *[1, 2, 8].choose(&mut random).expect("not empty");
     settings.clients_per_host = random.random_range(1..=2);
     settings.host_cache_blocks = *[0, 64].choose(&mut random).expect("not empty");
+    settings.keeps_stores = seed.is_multiple_of(2);
     // The shorter maximum age can end within one lease.
     let max_age = Duration::from_secs(*[2, 10].choose(&mut random).expect("not empty"));
     settings.max_age = random.random_bool(0.3).then_some(max_age);

@@ -10,6 +10,7 @@ use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_host_cache::CacheKey;
 
+use super::stored_copies::StoredCopies;
 use crate::memory::CallerMemory;
 use crate::outcome::{BlockOutcome, Operation, Outcome, Reason, Status};
 use crate::state::{CallId, CallRequest};
@@ -19,6 +20,7 @@ pub(crate) struct CallContext {
     pub(super) keys: KeyChain,
     allow_holes: bool,
     pub(crate) memory: CallerMemory,
+    pub(super) stored_copies: StoredCopies,
     pub(super) started_at: Instant,
     /// The same time on the clock of the state machine and the host cache.
     pub(super) start_timestamp: Timestamp,
@@ -36,6 +38,7 @@ impl CallContext {
             keys: request.keys.clone(),
             allow_holes: request.allow_holes,
             memory,
+            stored_copies: StoredCopies::default(),
             started_at,
             start_timestamp: request.started_at,
             deadline: started_at + request.timeout,

@@ -142,10 +142,11 @@ impl<S: EventSink> ConnectionTask<S> {
                 }
             });
         };
-        let blocks = BlockReceiver::new(&self.sink, self.id, &self.targets, &self.has_progress, cache);
+        let blocks =
+            BlockReceiver::new(&self.sink, self.id, &self.targets, &self.has_progress, cache.clone());
         tokio::select! {
             biased;
-            Err(error) = self.outbox.send_all(&mut sender, &self.has_progress, report_uploads) => Err(error),
+            Err(error) = self.outbox.send_all(&mut sender, &self.has_progress, cache.as_deref(), report_uploads) => Err(error),
             Err(error) = blocks.receive_all(receiver) => Err(error),
             () = self.wait_for_dropped_ping(send_queue) => Ok(Reason::NodeStalled),
         }

@@ -198,6 +198,11 @@ impl Dispatcher {
             Action::Upload { connection, call, index, reservation } => {
                 (connection, Command::Upload { context: self.calls.get(&call)?.clone(), index, reservation })
             }
+            Action::CacheStored { call, index, evidence, commit } => {
+                let copy = self.calls.get(&call)?.stored_copies.take(index)?;
+                let publish = move || copy.publish_commit(evidence.grant.epoch, &commit, evidence.sent_at);
+                return Some(Effect::Followup(Box::new(publish)));
+            }
             Action::CheckCached { call, .. } | Action::ReadCached { call, .. } => {
                 return Some(Effect::Other(action, self.calls.get(&call).cloned()));
             }

@@ -135,6 +135,7 @@ impl Resources {
 
     pub(super) fn revoke_access(&self, context: &CallContext) {
         context.memory.access.revoke();
+        context.stored_copies.close();
         self.deadlines.remove(context);
     }
 

@@ -15,6 +15,7 @@ mod effects;
 mod events;
 mod receive;
 mod send;
+mod stored_copies;
 
 pub(crate) use call_context::CallContext;
 pub(crate) use driver::Driver;

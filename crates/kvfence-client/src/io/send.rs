@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::message::{Request, ReservationId};
+use kvfence_host_cache::HostCache;
 use kvfence_net::copy::hash_bytes;
 use kvfence_net::{NetError, Sender};
 use tokio::sync::Notify;
@@ -43,6 +44,7 @@ impl Outbox {
         &self,
         sender: &mut Sender,
         has_progress: &AtomicBool,
+        cache: Option<&HostCache>,
         report_uploads: impl Fn(Vec<(ReservationId, Option<Checksum>)>),
     ) -> Result<Infallible, NetError> {
         let (mut sent_blocks, mut sent_bytes) = (Vec::new(), 0);
@@ -56,7 +58,7 @@ impl Outbox {
             };
             sent_blocks.push((
                 reservation,
-                self.send_block(sender, &context, index, reservation, has_progress).await?,
+                self.send_block(sender, &context, index, reservation, has_progress, cache).await?,
             ));
             sent_bytes += context.block_bytes();
             // Small blocks share one event, unless a large one would hold up their commits.
@@ -83,12 +85,20 @@ impl Outbox {
         index: usize,
         reservation: ReservationId,
         has_progress: &AtomicBool,
+        cache: Option<&HostCache>,
     ) -> Result<Option<Checksum>, NetError> {
         let (range, mut hasher) =
             (context.get_block_range(index), BlockHasher::new(&context.keys.keys()[index]));
+        let (namespace, key) = (context.keys.identity().namespace(), &context.keys.keys()[index]);
+        let mut copy = cache.and_then(|cache| cache.begin_store(namespace, key));
         for start in range.clone().step_by(CHUNK_BYTES) {
             let chunk = start..range.end.min(start + CHUNK_BYTES);
-            let hash = |pieces: &[&[u8]]| pieces.iter().for_each(|piece| hash_bytes(piece, &mut hasher));
+            let hash = |pieces: &[&[u8]]| {
+                pieces.iter().for_each(|piece| match &mut copy {
+                    Some(copy) => copy.write_and_hash(piece, &mut hasher),
+                    None => hash_bytes(piece, &mut hasher),
+                })
+            };
             if context.memory.read(chunk.clone(), hash).is_none() {
                 return Ok(None);
             }
@@ -96,6 +106,7 @@ impl Outbox {
             sender.queue(0, &Request::Data { reservation }, chunk.len());
             send_chunk(sender, context, chunk, has_progress).await?;
         }
+        copy.into_iter().for_each(|copy| context.stored_copies.insert(index, copy));
         Ok(Some(hasher.finish()))
     }
 }

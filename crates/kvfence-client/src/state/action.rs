@@ -158,6 +158,9 @@ pub enum Action {
     /// Looks for `blocks` of `call` in the host cache. Answered by `handle_cache_search`, and for each block that is
     /// there by `handle_cached_block` with `evidence`.
     ReadCached { call: CallId, evidence: LeaseEvidence, blocks: Vec<(usize, Commit)> },
+    /// Lets the host cache keep the uploaded bytes of block `index` of `call`, which have become `commit` and passed the
+    /// final check with `evidence`.
+    CacheStored { call: CallId, index: usize, evidence: LeaseEvidence, commit: Commit },
     /// Tells the host cache what the node with `epoch` held at some time after `sent_at`.
     ConfirmCached {
         namespace: Namespace,

@@ -44,7 +44,7 @@ fn reply_that_does_not_fit_its_request_fails_the_call_and_the_client_recovers() 
             commits: vec![None; 2],
             disk: Default::default(),
         }],
-        vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
+        vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed, commit: None }],
         vec![create_reservation(2)],
         vec![Reply::Pong { grant: Some(GRANT) }],
     ];

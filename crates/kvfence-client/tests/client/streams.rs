@@ -25,7 +25,9 @@ fn stream_that_began_before_a_purge_commits_nothing_after_it() {
             },
             has_max_age: false,
         }],
-        Request::Commit { .. } => vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
+        Request::Commit { .. } => {
+            vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed, commit: None }]
+        }
         request => serve_hits(request),
     });
     let ring = SlotRing::new(Arc::new(node.connect()), Direction::Store, vec![Vec::new()], BLOCK_BYTES);

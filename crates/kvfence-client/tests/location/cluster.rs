@@ -151,7 +151,7 @@ impl Node {
             }
             Request::Commit { reservation, age, .. } => {
                 self.blocks.insert(self.reserved_keys[reservation.0 as usize], *age);
-                Reply::Committed { grant, outcome: CommitOutcome::Committed }
+                Reply::Committed { grant, outcome: CommitOutcome::Committed, commit: None }
             }
             _ => return None,
         })

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use kvfence_core::message::POPULARITY_PER_USE;
 use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
 use rand::distr::weighted::WeightedIndex;
@@ -17,6 +18,8 @@ const BLOCK_BYTES: usize = 2 << 20;
 const HOST_COUNT: u32 = 100;
 const PROMPT_COUNT: usize = 2000;
 const PEAK_REQUESTS_PER_SECOND: u64 = 325;
+/// Outside conversations, each request stores this many blocks that nobody reads.
+const TAIL_BLOCK_COUNT: u64 = 12;
 const RECHECK_INTERVAL_MS: u64 = 25_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -41,12 +44,18 @@ struct Workload {
     load: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Variant {
     Adaptive,
     PopularityOnly,
     RecencyOnly,
+    /// The adaptive policy, if no store counted as a use.
+    WithoutStores,
+    /// Keeps every block forever, which gives the limit of any policy.
+    Infinite,
 }
+
+const RANKINGS: [Variant; 3] = [Variant::Adaptive, Variant::PopularityOnly, Variant::RecencyOnly];
 
 /// Consecutive blocks that are always requested together.
 #[derive(Default)]
@@ -72,6 +81,7 @@ struct Host {
     slots: Vec<CachedBlock>,
     indexes: HashMap<(usize, u64), usize>,
     hit_count: u64,
+    kept_store_count: u64,
 }
 
 fn hash_block((segment, index): (usize, u64)) -> u64 {
@@ -90,8 +100,9 @@ impl CachedBlock {
 
 impl Host {
     fn new(variant: Variant) -> Self {
-        let (policy, victims, slots, indexes) = Default::default();
-        Self { variant, policy, victims, slots, indexes, hit_count: 0 }
+        let (victims, slots, indexes) = Default::default();
+        let policy = Policy::new((SLOT_COUNT * BLOCK_BYTES) as u64);
+        Self { variant, policy, victims, slots, indexes, hit_count: 0, kept_store_count: 0 }
     }
 
     fn find_victim(&mut self, limit: u64, now_ms: u64) -> Option<usize> {
@@ -106,22 +117,40 @@ impl Host {
     }
 
     fn restore_block(&mut self, id: (usize, u64), popularity: u32, now_ms: u64) {
+        if let Some(&index) = self.indexes.get(&id) {
+            self.hit_count += 1;
+            self.policy.record_hit(hash_block(id), self.slots[index].compute_priority(now_ms), BLOCK_BYTES);
+        } else {
+            self.policy.record_miss(hash_block(id), BLOCK_BYTES);
+        }
+        self.use_block(id, popularity, now_ms);
+    }
+
+    fn store_block(&mut self, id: (usize, u64), now_ms: u64) {
+        let is_use = match self.variant {
+            Variant::Adaptive => self.policy.record_store(hash_block(id), BLOCK_BYTES),
+            Variant::Infinite => true,
+            _ => false,
+        };
+        if is_use {
+            self.kept_store_count += 1;
+            self.use_block(id, POPULARITY_PER_USE, now_ms);
+        }
+    }
+
+    fn use_block(&mut self, id: (usize, u64), popularity: u32, now_ms: u64) {
         let protected_until_ms = match self.variant {
-            Variant::Adaptive => self.policy.compute_protection_end(now_ms),
-            Variant::PopularityOnly => 0,
+            Variant::Adaptive | Variant::WithoutStores => self.policy.compute_protection_end(now_ms),
+            Variant::PopularityOnly | Variant::Infinite => 0,
             Variant::RecencyOnly => now_ms + (1 << 40),
         };
         let block = CachedBlock { id, popularity, protected_until_ms, confirmed_at_ms: now_ms };
         let index = if let Some(&index) = self.indexes.get(&id) {
-            self.hit_count += 1;
-            self.policy.record_hit(self.slots[index].compute_priority(now_ms), BLOCK_BYTES);
             index
-        } else if self.slots.len() < SLOT_COUNT {
-            self.policy.record_miss(hash_block(id), BLOCK_BYTES);
+        } else if self.slots.len() < SLOT_COUNT || self.variant == Variant::Infinite {
             self.slots.push(block);
             self.slots.len() - 1
         } else {
-            self.policy.record_miss(hash_block(id), BLOCK_BYTES);
             let Some(index) = self.find_victim(block.compute_priority(now_ms), now_ms) else {
                 return self.policy.record_drop(hash_block(id), BLOCK_BYTES);
             };
@@ -149,7 +178,7 @@ impl Host {
     }
 }
 
-/// The traffic of all hosts, and one host's cache under each [`Variant`].
+/// The traffic of all hosts, and one host's cache under three variants.
 struct Cluster {
     random: StdRng,
     now_ms: u64,
@@ -160,8 +189,8 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(seed: u64) -> Self {
-        let hosts = [Variant::Adaptive, Variant::PopularityOnly, Variant::RecencyOnly].map(Host::new);
+    fn new(seed: u64, variants: [Variant; 3]) -> Self {
+        let hosts = variants.map(Host::new);
         let prompts = vec![Vec::new(); PROMPT_COUNT];
         Self { random: StdRng::seed_from_u64(seed), now_ms: 1, segments: Vec::new(), prompts, hosts }
     }
@@ -188,6 +217,8 @@ impl Cluster {
                     .for_each(|block| host.restore_block((index, block), popularity, self.now_ms));
             }
         }
+        let (first_new_index, is_tail_reused) =
+            (self.segments.len(), matches!(workload.traffic, Traffic::Conversations));
         match workload.traffic {
             Traffic::Conversations if block_count == 0 => self.append_segment(rank, 16..49),
             Traffic::Conversations if block_count >= 128 => self.prompts[rank].clear(),
@@ -195,10 +226,21 @@ impl Cluster {
             _ if block_count == 0 => self.append_segment(rank, 32..129),
             _ => {}
         }
-        if is_local { block_count } else { 0 }
+        if !is_local {
+            return 0;
+        }
+        if !is_tail_reused {
+            self.segments.push(Segment { block_count: TAIL_BLOCK_COUNT, ..Segment::default() });
+        }
+        for (index, segment) in self.segments.iter().enumerate().skip(first_new_index) {
+            for host in &mut self.hosts {
+                (0..segment.block_count).for_each(|block| host.store_block((index, block), self.now_ms));
+            }
+        }
+        block_count
     }
 
-    /// Returns the hit rates of the adaptive policy, of popularity alone and of recency alone.
+    /// Returns the hit rate of each variant.
     fn run_workload(&mut self, workload: Workload, seconds: u64) -> [f64; 3] {
         let exponent = match workload.traffic {
             Traffic::Zipf { exponent } => exponent,
@@ -220,7 +262,8 @@ impl Cluster {
                 let rank = if is_crowd { PROMPT_COUNT - 1 } else { ranks.sample(&mut self.random) };
                 block_count += self.serve_request(workload, rank);
             }
-            self.hosts.iter_mut().for_each(|host| host.sweep(&self.segments, self.now_ms));
+            let finite_hosts = self.hosts.iter_mut().filter(|host| host.variant != Variant::Infinite);
+            finite_hosts.for_each(|host| host.sweep(&self.segments, self.now_ms));
         }
         self.hosts.each_mut().map(|host| std::mem::take(&mut host.hit_count) as f64 / block_count as f64)
     }
@@ -230,9 +273,9 @@ const ZIPF: Traffic = Traffic::Zipf { exponent: 1.0 };
 
 /// Runs `workloads` in turn, each with new prompts, for 5 minutes and then for 10 more. Returns the hit rates of the
 /// last 10 minutes, for each of three seeds.
-fn measure_hit_rates(workloads: &[Workload]) -> [[f64; 3]; 3] {
+fn measure_hit_rates(workloads: &[Workload], variants: [Variant; 3]) -> [[f64; 3]; 3] {
     let hit_rates = [2, 3, 4].map(|seed| {
-        let mut cluster = Cluster::new(seed);
+        let mut cluster = Cluster::new(seed, variants);
         let run_workload = |&workload| {
             cluster.prompts.iter_mut().for_each(Vec::clear);
             cluster.run_workload(workload, 300);
@@ -240,8 +283,9 @@ fn measure_hit_rates(workloads: &[Workload]) -> [[f64; 3]; 3] {
         };
         Vec::from_iter(workloads.iter().map(run_workload))[workloads.len() - 1]
     });
-    let means = [0, 1, 2].map(|index| hit_rates.iter().map(|rates| rates[index]).sum::<f64>() / 3.0);
-    println!("{workloads:?}: adaptive, popularity, recency {means:.3?}");
+    let means: [f64; 3] =
+        std::array::from_fn(|index| hit_rates.iter().map(|rates| rates[index]).sum::<f64>() / 3.0);
+    println!("{workloads:?}: {variants:?} {means:.3?}");
     hit_rates
 }
 
@@ -251,7 +295,7 @@ fn random_routing_loses_nothing_against_popularity_alone() {
     for traffic in zipf.into_iter().chain([Traffic::FlashCrowd, Traffic::Shifting]) {
         for load in [1, 8] {
             for [adaptive, popularity, recency] in
-                measure_hit_rates(&[Workload { traffic, sticky_share: 0.0, load }])
+                measure_hit_rates(&[Workload { traffic, sticky_share: 0.0, load }], RANKINGS)
             {
                 assert!(
                     adaptive >= popularity - 0.005 && adaptive > recency,
@@ -267,7 +311,7 @@ fn sticky_routing_comes_close_to_recency_alone() {
     for traffic in [Traffic::Conversations, ZIPF] {
         for load in [1, 8] {
             for [adaptive, popularity, recency] in
-                measure_hit_rates(&[Workload { traffic, sticky_share: 0.9, load }])
+                measure_hit_rates(&[Workload { traffic, sticky_share: 0.9, load }], RANKINGS)
             {
                 assert!(
                     adaptive >= popularity - 0.005 && adaptive > 0.9 * recency,
@@ -282,10 +326,43 @@ fn sticky_routing_comes_close_to_recency_alone() {
 fn policy_follows_a_change_of_the_routing_in_both_directions() {
     let sticky = Workload { traffic: Traffic::Conversations, sticky_share: 0.9, load: 8 };
     let random = Workload { traffic: ZIPF, sticky_share: 0.0, load: 8 };
-    for [adaptive, popularity, _] in measure_hit_rates(&[sticky, random]) {
+    for [adaptive, popularity, _] in measure_hit_rates(&[sticky, random], RANKINGS) {
         assert!(adaptive >= popularity - 0.005, "{adaptive} against {popularity}");
     }
-    for [adaptive, popularity, recency] in measure_hit_rates(&[random, sticky]) {
+    for [adaptive, popularity, recency] in measure_hit_rates(&[random, sticky], RANKINGS) {
         assert!(adaptive > 2.0 * popularity && adaptive > 0.9 * recency, "{adaptive} against {recency}");
+    }
+}
+
+#[test]
+fn kept_stores_bring_sticky_conversations_close_to_an_infinite_cache() {
+    for load in [1, 8] {
+        let workload = Workload { traffic: Traffic::Conversations, sticky_share: 0.9, load };
+        for [adaptive, without_stores, infinite] in
+            measure_hit_rates(&[workload], [Variant::Adaptive, Variant::WithoutStores, Variant::Infinite])
+        {
+            assert!(
+                adaptive > without_stores + 0.05 && adaptive > 0.95 * infinite,
+                "load {load}: {adaptive}"
+            );
+        }
+    }
+}
+
+#[test]
+fn stores_that_do_not_return_are_not_kept() {
+    let sticky = Workload { traffic: Traffic::Conversations, sticky_share: 0.9, load: 1 };
+    for (traffic, sticky_share) in
+        [(ZIPF, 0.0), (ZIPF, 0.9), (Traffic::Shifting, 0.0), (Traffic::Conversations, 0.0)]
+    {
+        let (mut cluster, workload) =
+            (Cluster::new(2, RANKINGS), Workload { traffic, sticky_share, load: 1 });
+        cluster.run_workload(sticky, 120);
+        assert!(cluster.hosts[0].kept_store_count > 0);
+        cluster.prompts.iter_mut().for_each(Vec::clear);
+        cluster.run_workload(workload, 180);
+        cluster.hosts[0].kept_store_count = 0;
+        cluster.run_workload(workload, 300);
+        assert_eq!(cluster.hosts[0].kept_store_count, 0, "{workload:?}");
     }
 }

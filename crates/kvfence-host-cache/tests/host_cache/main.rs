@@ -9,5 +9,6 @@ mod popularity;
 mod process_resources;
 mod processes;
 mod storage;
+mod stores;
 mod support;
 mod worker;

@@ -1,6 +1,6 @@
-//! `kvfence clear-host-cache`.
+//! The host cache with real nodes, and `kvfence clear-host-cache`.
 
-use kvfence_client::{BlockSource, ClientConfig};
+use kvfence_client::{BlockSource, ClientConfig, Identity};
 
 use crate::support::*;
 
@@ -29,4 +29,34 @@ fn clear_host_cache_removes_the_copies_of_a_running_client() {
 
     let file = write_file(directory.path(), "file", "");
     expect_error(command.args(["--host-cache-directory", &file]), "Not a directory");
+}
+
+#[test]
+fn client_that_restores_its_stores_keeps_them_until_a_purge() {
+    let (cluster, directory) = (start_cluster(2), tempfile::tempdir().unwrap());
+    let client = create_client(ClientConfig {
+        host_cache_bytes: Some(8 << 20),
+        host_cache_directory: Some(directory.path().into()),
+        ..ClientConfig::new(cluster.get_seeds())
+    });
+    let identity = Identity::builder("acme", "model", "layout").block_bytes(BLOCK_BYTES).build().unwrap();
+    let (mut buffer, mut keys, mut token) = ([0; BLOCK_BYTES], None, 0);
+    // Only a kept store can be in the cache at its first restore.
+    wait_until("the first restore of a block comes from the host cache", || {
+        token += 1;
+        let keys = keys.insert(identity.derive_keys(&[token; 256]).unwrap());
+        assert_eq!(client.store(keys, &[token as u8; BLOCK_BYTES], TIMEOUT).unwrap().prefix_blocks, 1);
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        let outcome = client.restore(keys, &mut buffer, TIMEOUT).unwrap();
+        assert_eq!((outcome.prefix_blocks, buffer), (1, [token as u8; BLOCK_BYTES]));
+        outcome.blocks[0].source == Some(BlockSource::HostCache)
+    });
+    let keys = keys.unwrap();
+    let duplicate = client.store(&keys, &[!token as u8; BLOCK_BYTES], TIMEOUT).unwrap();
+    assert_eq!(duplicate.blocks[0].status, kvfence_client::Status::AlreadyPresent);
+    assert_eq!(client.restore(&keys, &mut buffer, TIMEOUT).unwrap().prefix_blocks, 1);
+    assert_eq!(buffer, [token as u8; BLOCK_BYTES]);
+
+    expect_success(&mut create_command(&format!("purge --seeds {} --tenant acme", cluster.get_seeds()[0])));
+    assert_eq!(client.restore(&keys, &mut buffer, TIMEOUT).unwrap().prefix_blocks, 0);
 }

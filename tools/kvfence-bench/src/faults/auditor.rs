@@ -170,7 +170,7 @@ fn fetch_oldest_ages(
 fn commit_block(client: &mut RawClient, commit: &Request) -> Result<Status> {
     let sent_at = read_time();
     Ok(match client.call(commit)? {
-        Reply::Committed { outcome: CommitOutcome::Committed, grant } => {
+        Reply::Committed { outcome: CommitOutcome::Committed, grant, .. } => {
             if read_time() < sent_at + to_micros(grant.remaining) {
                 Status::Committed
             } else {

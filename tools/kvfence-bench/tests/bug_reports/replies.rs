@@ -115,7 +115,7 @@ fn call_mock(grant: LeaseGrant, renewal: Renewal, change: fn(Answer) -> Answer) 
                 Request::Get { .. } => block.clone(),
                 Request::Probe { purpose: Purpose::Lookup, .. } => Answer::for_probe(from_ref(&block), grant),
                 Request::Commit { .. } => {
-                    Reply::Committed { grant, outcome: CommitOutcome::Committed }.into()
+                    Reply::Committed { grant, outcome: CommitOutcome::Committed, commit: None }.into()
                 }
                 Request::Reserve(_) => {
                     let last_purge = LastPurge { age: Duration::MAX, completion: None };

@@ -6,14 +6,15 @@ use std::time::Duration;
 use kvfence_client::KeyChain;
 use kvfence_client::state::CallId;
 use kvfence_core::acceptance::LeaseEvidence;
+use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::Commit;
 use kvfence_core::ring::Epoch;
 
 use super::Client;
-use crate::checker::Payload;
+use crate::checker::{Payload, generate_payload};
 use crate::context::Context;
 use crate::fault::Defect;
-use crate::host_cache::Slot;
+use crate::host_cache::{CachedBlock, Slot};
 use crate::message::ClientMessage;
 use crate::network::HostId;
 
@@ -125,6 +126,24 @@ impl Client {
             );
             self.run_actions(context);
         }
+    }
+
+    /// Keeps the payload that this client uploaded, as the copy of `commit`.
+    pub(super) fn keep_stored_block(
+        &self,
+        call: CallId,
+        index: usize,
+        grant: LeaseGrant,
+        commit: Commit,
+        context: &mut Context,
+    ) {
+        let Some(call) = self.calls.get(&call).filter(|_| context.settings.keeps_stores) else { return };
+        let (keys, attempt_id) = (&call.request.keys, call.slots[index].attempt_id);
+        let payload = generate_payload(attempt_id.expect("a committed block was uploaded"));
+        let block = CachedBlock { grant, commit, payload, confirmed_at: context.network.now };
+        let cache = context.host_caches.get_mut(&self.host).expect("the host has a cache");
+        cache.insert(keys.identity().namespace(), keys.keys()[index], block);
+        context.count_event("kept stores");
     }
 
     pub(super) fn schedule_recheck(&self, context: &mut Context) {

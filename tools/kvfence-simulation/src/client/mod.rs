@@ -165,6 +165,9 @@ impl Client {
             Action::ReadCached { call, evidence, blocks } => {
                 self.search_cache(call, evidence, blocks, context)
             }
+            Action::CacheStored { call, index, evidence, commit } => {
+                self.keep_stored_block(call, index, evidence.grant, commit, context)
+            }
             Action::ConfirmCached { namespace, epoch, answers, .. } => {
                 let cache = context.host_caches.get_mut(&self.host).expect("the host has a cache");
                 answers

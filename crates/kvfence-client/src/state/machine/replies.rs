@@ -256,7 +256,7 @@ impl State {
             (Pending::Ages { call, indexes }, Reply::Ages(ages)) => {
                 self.update_store(call, |store, _| store.handle_ages(&indexes, &ages, sent_at, responder));
             }
-            (Pending::Commit { call, index, reserved_at }, Reply::Committed { grant, outcome }) => {
+            (Pending::Commit { call, index, reserved_at }, Reply::Committed { grant, outcome, commit }) => {
                 let answer = Answer::Result(match outcome {
                     CommitOutcome::Committed => Reason::Ok,
                     CommitOutcome::AlreadyPresent => Reason::AlreadyPresent,
@@ -266,10 +266,14 @@ impl State {
                 self.update_call(call, |call, context| {
                     let elapsed = context.now.duration_since(reserved_at);
                     context.upload_window.rate.record_block(call.blocks().block_bytes(), elapsed);
-                    call.apply_decision(
-                        index,
-                        check_answer(call.blocks(), index, answer, &evidence, context),
-                    );
+                    let decision = check_answer(call.blocks(), index, answer, &evidence, context);
+                    if let (Decision::Accepted(Reason::Ok), Some(commit)) = (&decision, commit)
+                        && context.settings.has_host_cache
+                    {
+                        let call = call.blocks().call();
+                        context.actions.push_back(Action::CacheStored { call, index, evidence, commit });
+                    }
+                    call.apply_decision(index, decision);
                 });
             }
             (Pending::Ping, Reply::Pong { grant }) => {

@@ -84,23 +84,24 @@ impl OpenPuts {
         age: Duration,
         now: Timestamp,
     ) -> Result<Reply, Rejection> {
-        let (grant, outcome) = match self.reservations.remove(id) {
+        let (grant, result) = match self.reservations.remove(id) {
             Some(mut reservation) => {
                 reservation.raise_age(age);
                 let (_, grant) = node.check_lease(reservation.epoch(), now)?;
-                (grant, reservation.commit(checksum, now))
+                (grant, reservation.try_commit(checksum, now))
             }
             None => {
                 let grant = node.get_grant(now).ok_or(Rejection::NoLease)?;
-                (grant, CommitOutcome::Refused(Refusal::UnknownReservation))
+                (grant, Err(CommitOutcome::Refused(Refusal::UnknownReservation)))
             }
         };
+        let outcome = result.err().unwrap_or(CommitOutcome::Committed);
         match outcome {
             CommitOutcome::Committed => _ = node.metrics().counters.committed_puts.inc(),
             CommitOutcome::AlreadyPresent => _ = node.metrics().counters.duplicate_puts.inc(),
             CommitOutcome::Refused(refusal) => node.metrics().record_refusal(refusal),
         }
-        Ok(Reply::Committed { grant, outcome })
+        Ok(Reply::Committed { grant, outcome, commit: result.ok() })
     }
 
     pub(super) fn abort(&mut self, node: &NodeState, id: ReservationId) {

@@ -1,4 +1,4 @@
-//! A block that is being written. Only [`Reservation::commit`] turns it into a [`CommittedBlock`].
+//! A block that is being written. Only [`Reservation::try_commit`] turns it into a [`CommittedBlock`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::eviction::{BlockId, EvictionLimit, PutContext, UseKind};
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{CommitId, CommitOutcome, Refusal};
+use kvfence_core::message::{Commit, CommitId, CommitOutcome, Refusal};
 use kvfence_core::popularity::Popularity;
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
@@ -201,18 +201,25 @@ impl Reservation {
         self.progress.get_time()
     }
 
-    /// Makes the block readable if it is complete, matches `checksum` and is the key's first commit.
-    /// The caller checks the lease first.
+    /// Like [`Self::try_commit`], for callers that need only the outcome.
     pub fn commit(self, checksum: Checksum, now: Timestamp) -> CommitOutcome {
+        self.try_commit(checksum, now).err().unwrap_or(CommitOutcome::Committed)
+    }
+
+    /// Makes the block readable if it is complete, matches `checksum` and is the key's first commit.
+    /// The caller checks the lease first. The error is never [`CommitOutcome::Committed`].
+    pub fn try_commit(self, checksum: Checksum, now: Timestamp) -> Result<Commit, CommitOutcome> {
         // An abort waits for the commit, so that the claim is gone when it returns.
         let mut slot = self.slot.lock();
         let (mut claim, mut memory) = match take_put(&mut slot, Refusal::UnknownReservation) {
             Ok(put) => (put.claim, put.memory),
-            Err(refusal) => return CommitOutcome::Refused(refusal),
+            Err(refusal) => return Err(CommitOutcome::Refused(refusal)),
         };
         match self.hasher.filter(|hasher| hasher.byte_count() == self.byte_count) {
-            None => CommitOutcome::Refused(Refusal::LengthMismatch),
-            Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
+            None => Err(CommitOutcome::Refused(Refusal::LengthMismatch)),
+            Some(hasher) if hasher.finish() != checksum => {
+                Err(CommitOutcome::Refused(Refusal::ChecksumMismatch))
+            }
             Some(_) => {
                 memory.iter_mut().for_each(Allocation::finish_writing);
                 let store = claim.store.clone();
@@ -230,7 +237,7 @@ impl BlockStore {
         (memory, checksum): (Option<Allocation>, Checksum),
         age_origin: AgeOrigin,
         now: Timestamp,
-    ) -> CommitOutcome {
+    ) -> Result<Commit, CommitOutcome> {
         let name = self.create_name(&claim.partition.namespace, &claim.key);
         let mut state = self.state.lock();
         state.index.advance_timestamp(now);
@@ -243,14 +250,14 @@ impl BlockStore {
             } else {
                 state.ring_view.renew_check(claim.check)
             };
-            let Some(check) = check else { return CommitOutcome::Refused(Refusal::UnknownReservation) };
+            let Some(check) = check else { return Err(CommitOutcome::Refused(Refusal::UnknownReservation)) };
             state.confirm_duplicate(name.id, check, &claim.source, is_valid.then_some(age_origin));
-            return CommitOutcome::AlreadyPresent;
+            return Err(CommitOutcome::AlreadyPresent);
         }
         let Some(first_child) = first_child.filter(|_| is_valid) else {
-            return CommitOutcome::Refused(Refusal::UnknownReservation);
+            return Err(CommitOutcome::Refused(Refusal::UnknownReservation));
         };
-        let Some(memory) = memory else { return CommitOutcome::Refused(Refusal::UnknownReservation) };
+        let Some(memory) = memory else { return Err(CommitOutcome::Refused(Refusal::UnknownReservation)) };
         let (metadata, insertion) = match claim.source {
             BlockSource::Writer(context) => (
                 BlockMetadata::default(),
@@ -271,11 +278,12 @@ impl BlockStore {
             popularity: Popularity::from_value(metadata.popularity, now).into(),
             age_origin: age_origin.into(),
         };
+        let commit = block.describe_commit(name.max_age, now);
         let displaced = state.index.insert(claim.id, block, insertion);
         state.record_acceptance(claim.id, claim.check);
         claim.stage = ClaimStage::Committed;
         drop((state, displaced));
-        CommitOutcome::Committed
+        Ok(commit)
     }
 }
 
