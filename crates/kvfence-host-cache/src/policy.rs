@@ -100,9 +100,13 @@ impl Policy {
         self.resize_window(self.dropped_blocks.find(hash, byte_count));
     }
 
+    fn expects_store_reuse(&self) -> bool {
+        self.restored_store_bytes > MIN_STORE_REUSE_SHARE * self.stored_bytes
+    }
+
     /// Records a store, and returns whether it counts as a use.
     pub(crate) fn record_store(&mut self, hash: u64, byte_count: usize) -> bool {
-        let is_use = self.restored_store_bytes > MIN_STORE_REUSE_SHARE * self.stored_bytes;
+        let is_use = self.expects_store_reuse();
         let sample_bytes = self.stored_blocks.insert(hash, byte_count);
         let decay = (-sample_bytes / (STORE_HALF_LIFE_SHARE * self.capacity_bytes)).exp2();
         self.stored_bytes = self.stored_bytes * decay + sample_bytes;
@@ -130,6 +134,10 @@ impl Policy {
         let interval_ms = now_ms.saturating_sub(std::mem::replace(&mut self.updated_at_ms, now_ms)) as f64;
         let interval_ms = interval_ms.min(MISS_RATE_HALF_LIFE_MS);
         self.elapsed_ms += interval_ms;
+        // A new block has no popularity yet, so only protection can keep it until its first restore.
+        if self.expects_store_reuse() {
+            self.window_share = self.window_share.max(MIN_WINDOW_SHARE);
+        }
         let window_bytes =
             if self.window_share < MIN_WINDOW_SHARE { 0.0 } else { self.window_share * self.cache_bytes };
         self.protection_ms =
