@@ -83,7 +83,7 @@ impl Candidate {
     /// Requests memory and returns true if the block's file has no free slot, although the directory had room.
     pub(crate) fn request_free_slot(&self, directory: &Directory) -> bool {
         self.find_table(directory).is_some_and(|table| {
-            let is_needed = !table.demand.is_full() && table.victims.lock().find_lowest_group(1).is_none();
+            let is_needed = !table.demand.is_full() && table.find_victim(1).is_none();
             is_needed && table.demand.record_attempt(0, 0)
         })
     }
