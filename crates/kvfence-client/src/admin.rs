@@ -196,9 +196,26 @@ pub async fn fetch_status(
     config: &ClientConfig,
     timeout: Duration,
 ) -> Result<String, AdminError> {
-    match limit_time(address, timeout, send_request(address, &config.to_security(), &Request::GetStatus))
-        .await?
-    {
+    fetch_json(address, &Request::GetStatus, config, timeout).await
+}
+
+/// Returns, as JSON, what the node at `address` knows about the misses of `tenant`.
+pub async fn fetch_evidence(
+    address: &str,
+    tenant: &str,
+    config: &ClientConfig,
+    timeout: Duration,
+) -> Result<String, AdminError> {
+    fetch_json(address, &Request::GetEvidence { tenant: tenant.into() }, config, timeout).await
+}
+
+async fn fetch_json(
+    address: &str,
+    request: &Request,
+    config: &ClientConfig,
+    timeout: Duration,
+) -> Result<String, AdminError> {
+    match limit_time(address, timeout, send_request(address, &config.to_security(), request)).await? {
         Reply::Status { json } => Ok(json),
         reply => Err(describe_reply(address, reply)),
     }

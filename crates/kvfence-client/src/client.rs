@@ -18,6 +18,7 @@ use crate::metrics::list_series;
 use crate::outcome::{Operation, Outcome};
 use crate::pending::{Call, CancelOnDrop, Pending};
 use crate::runtime::Runtime;
+use crate::state::CallerReport;
 
 /// A programming error in a call's arguments. Cluster failures are statuses, never errors.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -198,9 +199,43 @@ impl Client {
     /// Adds `block_count` misses to the prefix hit rate: the blocks that the caller must compute after a lookup with
     /// [`LookupMode::Unreported`]. Its restores report their blocks themselves.
     pub fn report_misses(&self, identity: &Identity, block_count: u32) {
+        self.report_misses_at(identity, block_count, None);
+    }
+
+    /// Like [`Self::report_misses`], with the chain `position` of the first of those blocks.
+    pub fn report_misses_at(&self, identity: &Identity, block_count: u32, position: Option<u32>) {
         if block_count > 0 {
-            self.driver.report_misses(identity.namespace().clone(), block_count);
+            self.driver.submit_report(CallerReport::Misses {
+                identity: identity.clone(),
+                block_count,
+                position,
+            });
         }
+    }
+
+    /// Counts prompt tokens that the engine took from the cache; see [`ClientConfig::reports_served_tokens`].
+    pub fn report_served_tokens(&self, identity: &Identity, token_count: u32) {
+        if token_count > 0 {
+            self.driver.submit_report(CallerReport::ServedTokens { identity: identity.clone(), token_count });
+        }
+    }
+
+    /// Adds a sample of the prefill rate, from which the saved GPU time follows. `gpu_time` is the time in which the engine
+    /// computed `token_count` prompt tokens, times the number of its GPUs.
+    pub fn report_prefill(&self, identity: &Identity, token_count: u32, gpu_time: Duration) {
+        if token_count > 0 {
+            self.driver.submit_report(CallerReport::Prefill {
+                identity: identity.clone(),
+                token_count,
+                gpu_time,
+            });
+        }
+    }
+
+    /// Declares that the extra `name` with `value` is a digest of `settings`, so that `kvfence diagnose` can name the
+    /// setting in which two identities differ. Nodes get each setting's name and a short hash of its value.
+    pub fn describe_extra(&self, name: &str, value: &str, settings: BTreeMap<String, String>) {
+        self.driver.submit_report(CallerReport::Field { name: name.into(), value: value.into(), settings });
     }
 
     /// Returns the client's current ring, which is empty until a seed has answered.

@@ -31,6 +31,8 @@ pub struct ClientConfig {
     /// Clients share a host cache only if they use the same directory. `None` selects
     /// `KVFENCE_HOST_CACHE_DIRECTORY`, or else one in shared memory.
     pub host_cache_directory: Option<PathBuf>,
+    /// Whether the caller counts tokens with `Client::report_served_tokens`. Otherwise each restore's prefix counts.
+    pub reports_served_tokens: bool,
 }
 
 impl ClientConfig {
@@ -46,6 +48,7 @@ impl ClientConfig {
             stall_timeout: Duration::from_millis(200),
             host_cache_bytes: None,
             host_cache_directory: None,
+            reports_served_tokens: false,
         }
     }
 

@@ -26,6 +26,7 @@ fn create_state_with_ring(member_count: u64) -> State {
         has_host_cache: true,
         credential_version: 0,
         random_seed: 1,
+        reports: Default::default(),
     };
     let mut state = State::new(settings, START);
     state.handle_timeout(START);

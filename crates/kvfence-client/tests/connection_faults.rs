@@ -48,6 +48,7 @@ impl Driver {
             has_host_cache: false,
             credential_version: 0,
             random_seed: 1,
+            reports: Default::default(),
         };
         let member = Member {
             name: "cache-0".into(),

@@ -14,6 +14,7 @@ use kvfence_core::location::Placement;
 use kvfence_core::message::{
     Batch, Rejection, Reply, Request, ReservationId, ReserveOutcome, ReserveRequest, Response,
 };
+use kvfence_core::report::{Report, ReportContent};
 use kvfence_core::ring::{Epoch, Generation, MemberState};
 use kvfence_core::time::Timestamp;
 use kvfence_core::write_admission::LastPurge;
@@ -36,6 +37,7 @@ fn create_state_with_connections(connections_per_node: Option<usize>) -> State {
         has_host_cache: false,
         credential_version: 0,
         random_seed: 1,
+        reports: Default::default(),
     };
     let mut state = State::new(settings, NOW);
     state.handle_timeout(NOW);
@@ -139,10 +141,9 @@ fn silent_member_gets_one_ping_and_no_ticks_however_many_calls_meet_it() {
                 Action::Send { connection, request: Request::Ping { .. }, .. } => {
                     assert!(pinged.insert(connection));
                 }
-                Action::Send { request, .. } => assert!(
-                    matches!(request, Request::Probe { .. } | Request::ReportPrefixes { .. }),
-                    "{request:?}"
-                ),
+                Action::Send { request, .. } => {
+                    assert!(matches!(request, Request::Probe { .. } | Request::Report(_)), "{request:?}")
+                }
                 Action::Notify(Notice::BreakerOpened { .. }) => opened_count += 1,
                 _ => {}
             }
@@ -280,7 +281,9 @@ fn only_the_node_that_shed_a_request_gets_no_reserve_for_a_second() {
 #[test]
 fn prefix_reports_wait_five_seconds_after_an_overload_rejection() {
     let mut state = create_state_after_rejection();
-    let is_report = |request: &Request| matches!(request, Request::ReportPrefixes { .. });
+    let is_report = |request: &Request| {
+        matches!(request, Request::Report(Report { content: ReportContent::Counts(_), .. }))
+    };
     assert_eq!(count_requests(&mut state, is_report), 1);
     let id = state.handle_call(NOW, create_lookup(0));
     state.handle_call_end(NOW, id, Reason::Deadline);

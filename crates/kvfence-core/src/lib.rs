@@ -18,6 +18,7 @@ pub mod message;
 pub mod popularity;
 pub mod purge;
 pub mod rendezvous;
+pub mod report;
 pub mod ring;
 pub mod time;
 pub mod write_admission;

@@ -19,6 +19,7 @@ use crate::keys::BlockKey;
 use crate::lease::LeaseGrant;
 use crate::location::Placement;
 use crate::membership::{PeerReply, PeerRequest};
+use crate::report::Report;
 use crate::ring::{Epoch, Ring, RingVersion};
 use crate::write_admission::LastPurge;
 
@@ -101,17 +102,6 @@ pub enum Purpose {
     Recheck,
 }
 
-/// Totals of a client's ended restores or lookups. Only a client knows where a prefix ended.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PrefixCounts {
-    /// The blocks that the calls named.
-    pub requested_blocks: u64,
-    /// The leading hits among them.
-    pub prefix_blocks: u64,
-    /// The leading hits that came from the host cache.
-    pub host_cache_blocks: u64,
-}
-
 /// Asks for memory for consecutive blocks of one run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReserveRequest {
@@ -170,14 +160,16 @@ pub enum Request {
     /// Reports a block that arrived with a wrong checksum. The node hashes its copy again and removes
     /// it if it is damaged, so that the key can be stored anew. No answer.
     ReportCorruption { namespace: Namespace, key: BlockKey },
-    /// Adds to the node's prefix hit rate metrics. No answer.
-    ReportPrefixes { namespace: Namespace, purpose: Purpose, counts: PrefixCounts },
+    /// Adds to the node's metrics and evidence. No answer.
+    Report(Report),
     /// A step of a move between two nodes, which needs `Rights::Member`.
     Move(MoveRequest),
     /// Answered by [`Reply::LinkRate`], also by a fenced node.
     GetLinkRate,
     /// Answered by [`Reply::Ages`]. It counts as no use.
     GetAges(Batch),
+    /// Answered by [`Reply::Status`] with what the node knows about the tenant's misses, also by a fenced node.
+    GetEvidence { tenant: Arc<str> },
 }
 
 /// A message from a node.

@@ -7,6 +7,7 @@
 
 pub mod arena;
 mod config;
+pub mod evidence;
 mod io;
 mod metrics;
 mod run;

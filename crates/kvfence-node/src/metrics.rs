@@ -1,5 +1,7 @@
 //! The counters that the data path updates. `status` declares them.
 
+pub(crate) mod activity;
+pub(crate) mod recent;
 mod same_host;
 pub(crate) mod usage;
 
@@ -67,6 +69,7 @@ pub(crate) struct Metrics {
     pub(crate) same_host_readers: same_host::SameHostReaders,
     pub(crate) connections: Gauge,
     pub(crate) usage: usage::UsageTable,
+    pub(crate) activity: activity::ActivityTable,
     refusals: LabelledCounts,
     rejections: LabelledCounts,
     connection_errors: LabelledCounts,

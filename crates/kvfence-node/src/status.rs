@@ -58,6 +58,8 @@ declare_status! {
         tenants: Vec<TenantStatus>,
         /// What clients of the credential's tenants have reported to this node.
         prefixes: Vec<PrefixStatus>,
+        /// The blocks that the credential's tenants have lost in this epoch, by cause.
+        removals: Vec<RemovalStatus>,
     }
 }
 
@@ -269,6 +271,38 @@ declare_status! {
         lookup_requested_blocks: u64 => Counter("prefix_requested_blocks", purpose = "lookup"),
         /// Leading hits of lookups.
         lookup_hit_blocks: u64 => Counter("prefix_hit_blocks", purpose = "lookup"),
+        /// Prompt tokens that engines took from the cache, once for all shards.
+        served_tokens: u64 => Counter("served_tokens"),
+        /// Prompt tokens of the engines' measured prefills.
+        prefill_tokens: u64 => Counter("prefill_tokens"),
+        /// The duration of those prefills, times the number of their GPUs.
+        prefill_gpu_seconds: f64 => Counter("prefill_gpu_seconds"),
+        /// Blocks from the end of a prefix on, by the cause of that end.
+        missed_blocks: BTreeMap<String, u64> => Counter("prefix_missed_blocks"),
+        /// Prefixes that ended at a block that was not found, by its position rounded down to a power of two.
+        end_depths: BTreeMap<u32, u64> => Counter("prefix_ends"),
+        /// The identities in use that do not share blocks, if clients describe the tenant's to this node.
+        identity_count: u64 => Gauge("identities"),
+    }
+}
+
+declare_status! {
+    /// The blocks that one tenant has lost for one cause. The misses are estimated from a sample.
+    RemovalStatus {
+        /// The tenant.
+        tenant: String,
+        /// The cause.
+        reason: String,
+        /// Blocks that left memory or a drive.
+        block_count: u64 => Counter("tenant_removed_blocks"),
+        /// The sum of the ages of removed blocks.
+        age_seconds: f64 => Counter("tenant_removed_age_seconds"),
+        /// Removed blocks that were requested or stored again.
+        miss_count: u64 => Counter("tenant_removed_misses"),
+        /// Misses that twice the limit would have avoided.
+        misses_avoidable_at_2x: u64 => Counter("tenant_avoidable_misses", factor = "2"),
+        /// Misses that four times the limit would have avoided.
+        misses_avoidable_at_4x: u64 => Counter("tenant_avoidable_misses", factor = "4"),
     }
 }
 

@@ -6,7 +6,6 @@ use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use kvfence_core::identity::Namespace;
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 
@@ -16,7 +15,7 @@ use super::commands::{Command, CommandQueue};
 use super::effects::{Effect, Resources};
 use super::events::Event;
 use crate::outcome::{Outcome, Reason};
-use crate::state::{Action, CallId, CallRequest, ConnectionId, Notice, Settings, State};
+use crate::state::{Action, CallId, CallRequest, CallerReport, ConnectionId, Notice, Settings, State};
 
 pub(super) enum Input {
     StartCall(Arc<CallContext>, CallRequest),
@@ -26,7 +25,7 @@ pub(super) enum Input {
         generation: Option<u64>,
         event: Event,
     },
-    Misses(Namespace, u32),
+    Report(Box<CallerReport>),
     Timeout,
     Close,
 }
@@ -107,7 +106,7 @@ impl Dispatcher {
                     self.add_effect(Effect::Followup(followup));
                 }
             }
-            Input::Misses(namespace, block_count) => self.state.handle_misses(now, &namespace, block_count),
+            Input::Report(report) => self.state.handle_caller_report(now, *report),
             Input::Timeout => {
                 self.update_credential(now);
                 self.state.handle_timeout(now);

@@ -3,7 +3,6 @@
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
-use kvfence_core::identity::Namespace;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
@@ -20,7 +19,7 @@ use crate::memory::CallerMemory;
 use crate::metrics::Metrics;
 use crate::outcome::{Operation, Outcome, Reason};
 use crate::runtime::Runtime;
-use crate::state::CallRequest;
+use crate::state::{CallRequest, CallerReport};
 use crate::sync::Mutex;
 
 /// A thread runs other threads' inputs this often in a row, and then returns to its own sockets.
@@ -105,8 +104,8 @@ impl Driver {
         context
     }
 
-    pub(crate) fn report_misses(&self, namespace: Namespace, block_count: u32) {
-        self.submit_input(Input::Misses(namespace, block_count));
+    pub(crate) fn submit_report(&self, report: CallerReport) {
+        self.submit_input(Input::Report(Box::new(report)));
     }
 
     /// Ends the call if it is running, and waits until no thread accesses its memory.

@@ -102,6 +102,10 @@ impl Resources {
             credential_version: self.security.get_token_version(),
             // Forked children inherit the state of the thread's generator.
             random_seed: rand::random::<u64>() ^ u64::from(std::process::id()),
+            reports: crate::state::ReportSettings {
+                host_name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+                is_caller_counting_tokens: config.reports_served_tokens,
+            },
         }
     }
 

@@ -13,6 +13,7 @@ use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::balance::CacheWeight;
+use super::reports::ReportSettings;
 use crate::config::LookupMode;
 use crate::outcome::{Operation, Outcome, Reason};
 
@@ -48,6 +49,8 @@ pub struct Settings {
     pub credential_version: u64,
     /// Seeds every random choice.
     pub random_seed: u64,
+    /// What reports say.
+    pub reports: ReportSettings,
 }
 
 impl Settings {

@@ -14,6 +14,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::{Batch, Purpose, Request};
+use kvfence_core::report::ReportContent;
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use rand::rngs::SmallRng;
@@ -25,11 +26,10 @@ use super::call::Call;
 use super::context::{Context, Failure, Recovery};
 use super::health::BreakerAction;
 use super::pool::{AwaitedBlocks, Pending};
-use super::reports::PrefixReports;
+use super::reports::{CallerReport, Reports};
 use super::restore::Restore;
 use super::store::{Store, find_upload_room};
 use super::timers::Timer;
-use crate::config::LookupMode;
 use crate::outcome::{Reason, Status};
 
 /// The most running calls of one client.
@@ -46,7 +46,7 @@ pub struct State {
     is_closed: bool,
     /// The nodes that were asked to confirm the current ring for its history.
     confirming_nodes: BTreeSet<NodeId>,
-    reports: PrefixReports,
+    reports: Reports,
     calls: BTreeMap<CallId, Call>,
     last_call_id: u64,
     /// The calls that need a decision before the event ends.
@@ -68,7 +68,7 @@ impl State {
             random,
             is_closed: false,
             confirming_nodes: BTreeSet::new(),
-            reports: PrefixReports::default(),
+            reports: Reports::default(),
             calls: BTreeMap::new(),
             last_call_id: 0,
             changed_calls: BTreeSet::new(),
@@ -137,10 +137,10 @@ impl State {
         self.process_event(now, |state| state.finish_call(id, reason));
     }
 
-    /// Adds `block_count` requested blocks without a hit to the prefix hit rate.
-    pub fn handle_misses(&mut self, now: Timestamp, namespace: &Namespace, block_count: u32) {
+    /// Adds what the caller knows to the next reports.
+    pub fn handle_caller_report(&mut self, now: Timestamp, report: CallerReport) {
         self.process_event(now, |state| {
-            state.reports.add_misses(namespace, block_count);
+            state.reports.add_caller_report(report);
             state.context.timers.set_time(Timer::Reports, state.reports.poll_timeout());
         });
     }
@@ -365,23 +365,32 @@ impl State {
         self.deferred_calls.remove(&id);
         let request = call.blocks().request().clone();
         let outcome = call.finish(reason, &mut self.context);
-        if let Some(purpose) = request.get_purpose()
-            && request.lookup_mode == LookupMode::Reported
-            && !request.keys.is_empty()
-            && !matches!(reason, Reason::Cancelled | Reason::ClientClosed)
-        {
-            self.reports.add_outcome(request.keys.identity().namespace(), purpose, &outcome);
+        if !matches!(reason, Reason::Cancelled | Reason::ClientClosed) {
+            self.reports.add_call(&request, &outcome, &self.context.settings.reports, self.context.now);
             self.context.timers.set_time(Timer::Reports, self.reports.poll_timeout());
         }
         self.context.actions.push_back(Action::Finish { call: id, outcome });
     }
 
+    /// Counts go to a random node. A tenant's descriptions go to one node, so that not every node keeps all of them.
     fn send_reports(&mut self) {
-        let now = self.context.now;
-        let reports =
-            self.reports.take_reports(now < self.serial_until || self.context.health.is_overloaded(now), now);
-        let Some(connection) = self.choose_any_connection() else { return };
-        reports.into_iter().for_each(|report| self.context.pool.send_message(connection, report));
+        let (now, any_connection) = (self.context.now, self.choose_any_connection());
+        let is_overloaded = now < self.serial_until || self.context.health.is_overloaded(now);
+        let settings = any_connection.map(|_| &self.context.settings.reports);
+        for report in self.reports.take_reports(is_overloaded, settings, now) {
+            let connection = match report.content {
+                ReportContent::Counts(_) => any_connection,
+                ReportContent::Description(_) => {
+                    let (nodes, tenant) = (self.context.view.nodes(), &report.namespace.tenant);
+                    let hash =
+                        tenant.bytes().fold(0_usize, |hash, byte| hash.wrapping_mul(31) ^ usize::from(byte));
+                    let (before, after) = nodes.split_at(hash % nodes.len().max(1));
+                    after.iter().chain(before).find_map(|&node| self.find_usable_connection(node))
+                }
+            };
+            let Some(connection) = connection else { return };
+            self.context.pool.send_message(connection, Request::Report(report));
+        }
     }
 
     /// Returns an open connection to the node, if its breaker is closed.

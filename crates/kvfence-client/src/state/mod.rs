@@ -39,3 +39,4 @@ pub use action::{Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, S
 pub use balance::CacheWeight;
 pub use machine::State;
 pub use pool::Targets;
+pub use reports::{CallerReport, ReportSettings};

@@ -1,12 +1,16 @@
-//! Tells nodes where prefixes ended, so that their metrics show the prefix hit rate.
+//! Collects the totals of ended calls and describes their identities, for the nodes' metrics and `kvfence diagnose`.
 
+mod counting;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kvfence_core::identity::Namespace;
-use kvfence_core::message::{PrefixCounts, Purpose, Request};
+use kvfence_core::identity::Identity;
+use kvfence_core::report::{Counts, IdentityDescription, IdentityId, Report, ReportContent, Total};
 use kvfence_core::time::Timestamp;
 
-use crate::outcome::{BlockSource, Outcome};
+use super::action::CallRequest;
+use crate::outcome::{Operation, Outcome};
 
 /// The least time between two rounds of reports.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -14,49 +18,141 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 const OVERLOAD_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The most reports that wait. One more sends them early, or drops them if no node is usable.
 const MAX_REPORT_COUNT: usize = 64;
+/// Further identities of a namespace share one report, so that a salt for each call costs no message for each call.
+const MAX_NAMESPACE_REPORT_COUNT: usize = 16;
+/// An identity in use is described again after this time, because its node may have left.
+const DESCRIPTION_INTERVAL: Duration = Duration::from_secs(15);
+/// The most identities that are described in that time.
+const MAX_DESCRIBED_COUNT: usize = 1024;
+/// The most fields whose settings are kept.
+const MAX_FIELD_COUNT: usize = 64;
 
-#[derive(Default)]
-pub(super) struct PrefixReports {
-    counts: Vec<(Namespace, Purpose, PrefixCounts)>,
-    next_report_at: Timestamp,
+/// The part of the settings that concerns reports.
+#[derive(Clone, Debug, Default)]
+pub struct ReportSettings {
+    /// Tells operators where an identity is in use.
+    pub host_name: String,
+    /// See `ClientConfig::reports_served_tokens`.
+    pub is_caller_counting_tokens: bool,
 }
 
-impl PrefixReports {
-    /// Adds the outcome of a read.
-    pub(super) fn add_outcome(&mut self, namespace: &Namespace, purpose: Purpose, outcome: &Outcome) {
-        let (total, prefix) = (self.get_counts(namespace, purpose), &outcome.blocks[..outcome.prefix_blocks]);
-        total.requested_blocks += outcome.blocks.len() as u64;
-        total.prefix_blocks += prefix.len() as u64;
-        total.host_cache_blocks +=
-            prefix.iter().filter(|block| block.source == Some(BlockSource::HostCache)).count() as u64;
+/// What only the caller knows. `Client` has a method for each.
+#[allow(missing_docs, reason = "the methods of `Client` document the variants")]
+pub enum CallerReport {
+    Misses { identity: Identity, block_count: u32, position: Option<u32> },
+    ServedTokens { identity: Identity, token_count: u32 },
+    Prefill { identity: Identity, token_count: u32, gpu_time: Duration },
+    Field { name: String, value: String, settings: BTreeMap<String, String> },
+}
+
+struct Entry {
+    identity: Identity,
+    id: IdentityId,
+    counts: Box<Counts<u64>>,
+}
+
+#[derive(Default)]
+pub(super) struct Reports {
+    entries: Vec<Entry>,
+    next_report_at: Timestamp,
+    /// The identities that were described since `described_since`.
+    described_ids: BTreeSet<IdentityId>,
+    described_since: Timestamp,
+    /// The name and the value of an extra, and the settings behind it. The newest is first.
+    fields: VecDeque<(String, String, BTreeMap<String, String>)>,
+}
+
+impl Reports {
+    /// Adds a call that has ended at `now`.
+    pub(super) fn add_call(
+        &mut self,
+        request: &CallRequest,
+        outcome: &Outcome,
+        settings: &ReportSettings,
+        now: Timestamp,
+    ) {
+        if !counting::is_counted(request, outcome) {
+            return;
+        }
+        let counts = self.get_counts(request.keys.identity());
+        counting::count_call(counts, request, outcome, now);
+        if request.operation == Operation::Restore && !settings.is_caller_counting_tokens {
+            counts[Total::ServedTokens] += counting::count_served_tokens(request.keys.identity(), outcome);
+        }
     }
 
-    /// Adds blocks that an unreported lookup did not find.
-    pub(super) fn add_misses(&mut self, namespace: &Namespace, block_count: u32) {
-        self.get_counts(namespace, Purpose::Lookup).requested_blocks += u64::from(block_count);
+    pub(super) fn add_caller_report(&mut self, report: CallerReport) {
+        match report {
+            CallerReport::Misses { identity, block_count, position } => {
+                counting::count_reported_misses(self.get_counts(&identity), block_count, position);
+            }
+            CallerReport::ServedTokens { identity, token_count } => {
+                self.get_counts(&identity)[Total::ServedTokens] += u64::from(token_count);
+            }
+            CallerReport::Prefill { identity, token_count, gpu_time } => {
+                let counts = self.get_counts(&identity);
+                counts[Total::PrefillTokens] += u64::from(token_count);
+                counts[Total::PrefillMicroseconds] += counting::to_microseconds(gpu_time);
+            }
+            CallerReport::Field { name, value, settings } => {
+                self.fields.retain(|field| (&field.0, &field.1) != (&name, &value));
+                self.fields.push_front((name, value, settings));
+                self.fields.truncate(MAX_FIELD_COUNT);
+                self.described_ids.clear();
+            }
+        }
     }
 
-    fn get_counts(&mut self, namespace: &Namespace, purpose: Purpose) -> &mut PrefixCounts {
-        let position = self.counts.iter().position(|report| (&report.0, report.1) == (namespace, purpose));
-        let position = position.unwrap_or_else(|| {
-            self.counts.push((namespace.clone(), purpose, PrefixCounts::default()));
-            self.counts.len() - 1
+    fn get_counts(&mut self, identity: &Identity) -> &mut Counts<u64> {
+        let id = identity.to_id();
+        let index = self.entries.iter().position(|entry| entry.id == id).unwrap_or_else(|| {
+            let is_sibling = |entry: &Entry| entry.identity.namespace() == identity.namespace();
+            if self.entries.iter().filter(|entry| is_sibling(entry)).count() < MAX_NAMESPACE_REPORT_COUNT {
+                self.entries.push(Entry { identity: identity.clone(), id, counts: Box::default() });
+                return self.entries.len() - 1;
+            }
+            let index = self.entries.iter().rposition(is_sibling).expect("the namespace has entries");
+            self.entries[index].id = 0;
+            index
         });
-        if self.counts.len() > MAX_REPORT_COUNT {
+        if self.entries.len() > MAX_REPORT_COUNT {
             self.next_report_at = Timestamp::ZERO;
         }
-        &mut self.counts[position].2
+        &mut self.entries[index].counts
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
-        (!self.counts.is_empty()).then_some(self.next_report_at)
+        (!self.entries.is_empty()).then_some(self.next_report_at)
     }
 
-    /// Returns the waiting reports. Call this at the time of [`Self::poll_timeout`].
-    pub(super) fn take_reports(&mut self, is_overloaded: bool, now: Timestamp) -> Vec<Request> {
+    /// Returns the waiting counts, and the due descriptions if `settings` is given. Call this at the time of
+    /// [`Self::poll_timeout`].
+    pub(super) fn take_reports(
+        &mut self,
+        is_overloaded: bool,
+        settings: Option<&ReportSettings>,
+        now: Timestamp,
+    ) -> Vec<Report> {
         self.next_report_at = now + if is_overloaded { OVERLOAD_REPORT_INTERVAL } else { REPORT_INTERVAL };
-        let create_request =
-            |(namespace, purpose, counts)| Request::ReportPrefixes { namespace, purpose, counts };
-        self.counts.drain(..).map(create_request).collect()
+        if now >= self.described_since + DESCRIPTION_INTERVAL {
+            self.described_ids.clear();
+            self.described_since = now;
+        }
+        let mut reports = Vec::new();
+        for Entry { identity, id, counts } in self.entries.drain(..) {
+            let create_report =
+                |content| Report { namespace: identity.namespace().clone(), identity_id: id, content };
+            reports.push(create_report(ReportContent::Counts(counts)));
+            if let Some(settings) = settings.filter(|_| id != 0 && !is_overloaded)
+                && self.described_ids.len() < MAX_DESCRIBED_COUNT
+                && self.described_ids.insert(id)
+            {
+                let description = IdentityDescription::new(&identity, &settings.host_name, |name, value| {
+                    self.fields.iter().find(|field| field.0 == name && field.1 == value).map(|field| &field.2)
+                });
+                reports.push(create_report(ReportContent::Description(description)));
+            }
+        }
+        reports
     }
 }

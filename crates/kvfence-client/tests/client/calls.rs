@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kvfence_client::{Reason, Status, UsageError};
 use kvfence_core::message::{Reply, Request};
+use kvfence_core::report::{Report, ReportContent, Total};
 
 use crate::mock::*;
 
@@ -128,7 +129,7 @@ fn metrics_have_the_latency_and_the_prefix_of_each_call() {
     assert_eq!(metrics[r#"kvfence_client_call_duration_seconds_bucket{le="+Inf",operation="restore"}"#], 1);
     assert_eq!(metrics[r#"kvfence_client_prefix_blocks_total{operation="restore"}"#], 3);
     assert_eq!(metrics[r#"kvfence_client_restored_blocks_total{source="node"}"#], 3);
-    let is_report = |request: &Request| matches!(request, Request::ReportPrefixes { counts, .. } if counts.prefix_blocks == 3);
+    let is_report = |request: &Request| matches!(request, Request::Report(Report { content: ReportContent::Counts(counts), .. }) if counts[Total::RestoreHits] == 3);
     wait_until(|| node.count_requests(is_report) == 1);
 }
 

@@ -33,6 +33,7 @@ pub fn create_state(seed_count: usize) -> State {
         has_host_cache: false,
         credential_version: 0,
         random_seed: 1,
+        reports: Default::default(),
     };
     let mut state = State::new(settings, Timestamp::ZERO);
     state.handle_timeout(Timestamp::ZERO);

@@ -1,5 +1,6 @@
 //! The state of all drives, and the calls that need no I/O.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use kvfence_core::time::Timestamp;
 use super::admission::{Admission, AdmissionMode};
 use super::config::{Config, ConfigError, ENTRY_BYTES, PARTITION_BYTES};
 use super::drive::Drive;
+use super::ended_copies::{EndCause, EndedCopy};
 use super::health::DriveHealth;
 use super::index::{Index, Stage};
 use super::retention::Retention;
@@ -41,6 +43,7 @@ pub struct DiskState {
     pub(super) first_fill_bytes: u64,
     pub(super) retention: Retention,
     pub(super) counters: Counters,
+    pub(super) ended_copies: VecDeque<EndedCopy>,
     /// The partition at which the maintenance continues.
     pub(super) maintenance_cursor: usize,
     pub(super) is_writable: bool,
@@ -60,6 +63,7 @@ impl DiskState {
             first_fill_bytes: config.first_fill_bytes,
             retention: Retention::new(&config),
             counters: Counters::default(),
+            ended_copies: VecDeque::new(),
             maintenance_cursor: 0,
             is_writable: true,
             config,
@@ -227,7 +231,7 @@ impl DiskState {
             let Some(slot) = self.drives[self.find_densest_drive()].log.find_oldest_record() else {
                 return false;
             };
-            self.remove_entry(slot);
+            self.end_entry(slot, EndCause::Capacity);
             self.counters.evicted_blocks += 1;
         }
         true
@@ -238,7 +242,10 @@ impl DiskState {
         if self.index.get_usage(tenant).record_bytes <= max_bytes {
             return false;
         }
-        self.remove_entry(self.index.find_oldest_of_tenant(tenant).expect("the tenant has entries"));
+        self.end_entry(
+            self.index.find_oldest_of_tenant(tenant).expect("the tenant has entries"),
+            EndCause::Quota,
+        );
         self.counters.quota_evictions += 1;
         true
     }

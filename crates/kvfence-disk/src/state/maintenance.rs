@@ -52,7 +52,7 @@ impl DiskState {
             }
             self.counters.expired_blocks += 1;
         }
-        self.remove_entry(slot);
+        self.end_entry(slot, super::EndCause::MaxAge);
         true
     }
 }

@@ -337,7 +337,7 @@ impl DiskState {
     fn evict_if_present(&mut self, id: EntryId) {
         if self.index.contains(id) {
             self.counters.evicted_blocks += u64::from(self.index.is_live(id));
-            self.remove_entry(id.slot);
+            self.end_entry(id.slot, super::EndCause::Capacity);
         }
     }
 

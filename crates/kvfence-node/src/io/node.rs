@@ -206,6 +206,7 @@ impl NodeHooks for Node {
 
     fn set_ring(&self, ring: Arc<Ring>) {
         if let Some(previous) = self.state.set_ring(ring.clone()) {
+            self.state.metrics().activity.record_ring_change(&previous, &ring, read_clock());
             tracing::info!(
                 revision = ring.version.revision,
                 member_count = ring.members.len(),

@@ -9,12 +9,13 @@ use kvfence_core::membership::Phase;
 use kvfence_disk::state::{DiskState, DriveHealth};
 use kvfence_net::clock::read_clock;
 
+use crate::evidence::{GROWTH_FACTORS, RemovalCause};
 use crate::io::node::Node;
 use crate::state::retention::ImportHistory;
 use crate::state::schedule::Load;
 use crate::status::{
     Counters, DiskStatus, DriveStatus, LinkStatus, MAX_LISTED_TENANTS, MembershipStatus, MemoryStatus,
-    MoveStatus, NodeStatus, TenantStatus,
+    MoveStatus, NodeStatus, RemovalStatus, TenantStatus,
 };
 
 impl NodeStatus {
@@ -28,6 +29,13 @@ impl NodeStatus {
         let grant = node.state().get_grant(read_clock());
         let mut prefixes = node.state().metrics().usage.list_prefixes();
         prefixes.retain(|row| claims.permits(&row.tenant, Rights::Read));
+        for row in &mut prefixes {
+            row.identity_count = node.state().metrics().activity.count_identities(
+                &row.tenant,
+                &row.model_version,
+                read_clock(),
+            );
+        }
         Self {
             name: node.name().to_owned(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -71,6 +79,7 @@ impl NodeStatus {
             counters: collect_counters(node),
             tenants: collect_tenants(node, claims, load),
             prefixes,
+            removals: collect_removals(node, claims),
         }
     }
 }
@@ -140,6 +149,32 @@ fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus
     tenants.sort_by_key(|tenant| Reverse((tenant.used_bytes, tenant.disk_bytes)));
     tenants.truncate(MAX_LISTED_TENANTS);
     tenants
+}
+
+/// Lists the tenants that have lost the most blocks.
+fn collect_removals(node: &Node, claims: &Claims) -> Vec<RemovalStatus> {
+    let mut tenants = node.state().get_store().map(|store| store.list_removals()).unwrap_or_default();
+    tenants.retain(|(name, _)| claims.permits(name, Rights::Read));
+    tenants.sort_by_key(|(_, causes)| Reverse(causes.iter().map(|counts| counts.blocks as u64).sum::<u64>()));
+    let rows = tenants.iter().take(MAX_LISTED_TENANTS).flat_map(|(name, causes)| {
+        RemovalCause::ALL.into_iter().zip(causes).filter(|(_, counts)| counts.blocks > 0.0).map(
+            |(cause, counts)| {
+                let count_avoidable = |factor| {
+                    counts.avoidable_misses[GROWTH_FACTORS.partition_point(|&other| other < factor)] as u64
+                };
+                RemovalStatus {
+                    tenant: name.to_string(),
+                    reason: cause.as_str().to_owned(),
+                    block_count: counts.blocks as u64,
+                    age_seconds: counts.age_seconds,
+                    miss_count: counts.misses as u64,
+                    misses_avoidable_at_2x: count_avoidable(2.0),
+                    misses_avoidable_at_4x: count_avoidable(4.0),
+                }
+            },
+        )
+    });
+    rows.collect()
 }
 
 /// Copies the statistics by field name, which also turns the phase into its name.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::identity::Namespace;
-use kvfence_core::message::{PrefixCounts, Purpose};
+use kvfence_core::report::{Cause, Count, Counts, DEPTH_BUCKET_COUNT, Total};
 use kvfence_core::time::Timestamp;
 use parking_lot::Mutex;
 
@@ -48,24 +48,12 @@ impl<K: Ord, V: Default> Table<K, V> {
 
 #[derive(Default)]
 pub(crate) struct UsageTable {
-    prefixes: Mutex<Table<PrefixKey, PrefixStatus>>,
+    prefixes: Mutex<Table<PrefixKey, Counts<u64>>>,
 }
 
 impl UsageTable {
-    /// Adds a client's report, unless its counts contradict each other.
-    pub(crate) fn record_prefixes(
-        &self,
-        namespace: &Namespace,
-        purpose: Purpose,
-        counts: PrefixCounts,
-        now: Timestamp,
-    ) {
-        let PrefixCounts { requested_blocks, prefix_blocks, host_cache_blocks } = counts;
-        if purpose == Purpose::Recheck
-            || ![host_cache_blocks, prefix_blocks, requested_blocks, u32::MAX.into()].is_sorted()
-        {
-            return;
-        }
+    /// Adds the valid counts of a client's report.
+    pub(crate) fn record_prefixes(&self, namespace: &Namespace, counts: &Counts<u64>, now: Timestamp) {
         let mut table = self.prefixes.lock();
         let key = (namespace.tenant.clone(), namespace.model_version.clone());
         let row = table.get_row(key, now, |table, key| {
@@ -77,22 +65,34 @@ impl UsageTable {
                 key
             }
         });
-        let (requested_total, hit_total) = match purpose {
-            Purpose::Restore => (&mut row.restore_requested_blocks, &mut row.restore_hit_blocks),
-            _ => (&mut row.lookup_requested_blocks, &mut row.lookup_hit_blocks),
-        };
-        *requested_total = requested_total.wrapping_add(requested_blocks);
-        *hit_total = hit_total.wrapping_add(prefix_blocks);
-        row.host_cache_blocks = row.host_cache_blocks.wrapping_add(host_cache_blocks);
+        for (total, count) in row.values_mut().iter_mut().zip(counts.values()) {
+            *total = total.wrapping_add(*count);
+        }
     }
 
     pub(crate) fn list_prefixes(&self) -> Vec<PrefixStatus> {
-        let table = self.prefixes.lock();
-        let rows = table.0.iter().map(|((tenant, model_version), (row, _))| PrefixStatus {
-            tenant: tenant.to_string(),
-            model_version: model_version.to_string(),
-            ..*row
-        });
-        rows.collect()
+        let rows =
+            Vec::from_iter(self.prefixes.lock().0.iter().map(|(key, (row, _))| (key.clone(), row.clone())));
+        rows.into_iter().map(|(key, counts)| describe_row(key, &counts)).collect()
+    }
+}
+
+fn describe_row((tenant, model_version): PrefixKey, counts: &Counts<u64>) -> PrefixStatus {
+    let missed_blocks = Cause::ALL.map(|cause| (cause.as_str().to_owned(), counts[Count::Missed(cause)]));
+    let end_depths = (0..DEPTH_BUCKET_COUNT).map(|bucket| ((1 << bucket) / 2, counts[Count::Depth(bucket)]));
+    PrefixStatus {
+        tenant: tenant.to_string(),
+        model_version: model_version.to_string(),
+        restore_requested_blocks: counts[Total::RestoreBlocks],
+        restore_hit_blocks: counts[Total::RestoreHits],
+        host_cache_blocks: counts[Total::HostCacheHits],
+        lookup_requested_blocks: counts[Total::LookupBlocks],
+        lookup_hit_blocks: counts[Total::LookupHits],
+        served_tokens: counts[Total::ServedTokens],
+        prefill_tokens: counts[Total::PrefillTokens],
+        prefill_gpu_seconds: counts[Total::PrefillMicroseconds] as f64 / 1e6,
+        missed_blocks: missed_blocks.into_iter().filter(|entry| entry.1 > 0).collect(),
+        end_depths: end_depths.filter(|entry| entry.1 > 0).collect(),
+        identity_count: 0,
     }
 }

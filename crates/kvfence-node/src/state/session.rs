@@ -14,6 +14,7 @@ mod moves;
 mod open_get;
 mod puts;
 mod reads;
+mod reports;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -24,7 +25,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 pub use action::{Action, NodeCall, OutgoingFrame, Payload, ProtocolViolation};
-use authorization::{authorize_batch, authorize_namespace, authorize_purge, check_ping};
+use authorization::{authorize_batch, authorize_purge, check_ping};
 use disk_waits::DiskWaits;
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::message::{Batch, Purpose, Rejection, Reply, Request, ReservationId, Response};
@@ -112,10 +113,8 @@ impl NodeSession {
                 self.transfers.cancel(node, request_id, now);
                 Ok(None)
             }
-            Request::ReportPrefixes { namespace, purpose, counts } => {
-                if authorize_namespace(&namespace, &self.claims, Rights::Read).is_ok() {
-                    node.metrics().usage.record_prefixes(&namespace, purpose, counts, now);
-                }
+            Request::Report(report) => {
+                reports::record_report(node, report, &self.claims, now);
                 Ok(None)
             }
             Request::ReportCorruption { mut namespace, key } => {
@@ -165,6 +164,9 @@ impl NodeSession {
             }
             Request::Move(request) => {
                 self.handle_move_request(request_id, request, queue_delay, now).map(Some)
+            }
+            Request::GetEvidence { tenant } => {
+                reports::collect_evidence(node, &tenant, &self.claims, now).map(Some)
             }
             Request::GetStatus => return Ok(Action::Call(NodeCall::CollectStatus)),
             Request::Peer(request) if self.claims.rights >= Rights::Member => {

@@ -20,6 +20,7 @@ mod policies;
 mod put;
 mod quota;
 mod receipts;
+mod removals;
 mod reservation;
 mod reservation_table;
 mod ring_view;

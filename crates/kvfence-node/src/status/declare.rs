@@ -58,6 +58,13 @@ impl MetricValue for BTreeMap<String, u64> {
     }
 }
 
+/// Counts by the position in a chain.
+impl MetricValue for BTreeMap<u32, u64> {
+    fn list_values(&self) -> Vec<(Option<(&'static str, String)>, f64)> {
+        self.iter().map(|(depth, &count)| (Some(("depth", depth.to_string())), count as f64)).collect()
+    }
+}
+
 /// Declares a struct of the status. A field that ends in `=> Gauge("name")` or
 /// `=> Counter("name", label = "value")` is also a metric, which `push_samples` lists.
 macro_rules! declare_status {

@@ -173,7 +173,7 @@ pub mod tests {
                 lookup_hit_blocks: get_hits,
                 restore_requested_blocks: get_hits,
                 restore_hit_blocks: get_hits,
-                host_cache_blocks: 0,
+                ..PrefixStatus::default()
             }],
             ..NodeStatus::default()
         };

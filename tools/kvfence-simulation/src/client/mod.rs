@@ -61,6 +61,7 @@ impl Client {
             has_host_cache: context.settings.host_cache_blocks > 0,
             credential_version: 0,
             random_seed,
+            reports: Default::default(),
         };
         let mut client = Self {
             index,

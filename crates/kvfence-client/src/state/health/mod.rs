@@ -231,6 +231,7 @@ mod tests {
             has_host_cache: false,
             credential_version: 0,
             random_seed: 0,
+            reports: Default::default(),
         });
         IDS.into_iter().for_each(|id| health.add_node(id));
         health

@@ -170,6 +170,7 @@ mod tests {
             has_host_cache: false,
             credential_version: 0,
             random_seed: 0,
+            reports: Default::default(),
         };
         let epoch = Epoch { generation: Generation([0; 16]), revision: 1, incarnation: 1 };
         let member =

@@ -42,6 +42,9 @@ fn list_samples(status: &NodeStatus) -> Vec<Sample> {
     for row in &status.prefixes {
         row.push_samples(&[("tenant", &row.tenant), ("model_version", &row.model_version)], &mut samples);
     }
+    for row in &status.removals {
+        row.push_samples(&[("tenant", &row.tenant), ("reason", &row.reason)], &mut samples);
+    }
     samples
 }
 
@@ -57,6 +60,9 @@ fn create_help(samples: &[Sample]) -> String {
 
 fn encode_value(sample: &Sample, encoder: &mut MetricEncoder) -> fmt::Result {
     match sample.kind {
+        Kind::Counter if sample.value.fract() != 0.0 => {
+            encoder.encode_counter::<NoLabelSet, _, u64>(&sample.value, None)
+        }
         Kind::Counter => encoder.encode_counter::<NoLabelSet, _, u64>(&(sample.value as u64), None),
         Kind::Gauge if sample.value.fract() == 0.0 => encoder.encode_gauge(&(sample.value as i64)),
         Kind::Gauge => encoder.encode_gauge(&sample.value),

@@ -151,7 +151,13 @@ impl BlockStore {
 
     fn probe_name(&self, name: &BlockName, purpose: Purpose, now: Timestamp) -> Option<FoundCopy> {
         let mut state = self.state.lock();
-        let Some(block) = state.find_block(name, now) else { return state.probe_disk(name, purpose, now) };
+        let Some(block) = state.find_block(name, now) else {
+            let copy = state.probe_disk(name, purpose, now);
+            if copy.is_none() && purpose != Purpose::Recheck {
+                state.index.removals.record_miss(name.id, &name.namespace.tenant, now);
+            }
+            return copy;
+        };
         if purpose == Purpose::Restore {
             block.record_restore(now);
         }

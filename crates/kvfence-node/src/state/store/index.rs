@@ -1,5 +1,7 @@
 //! The committed blocks, their eviction order and each tenant's share of the memory.
 
+mod causes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -17,7 +19,9 @@ use super::context::StoreContext;
 use super::disk_link::{DiskLink, UNWRITTEN_SHARE_DIVISOR};
 use super::partition::{Partition, PartitionBlocks, PartitionId};
 use super::receipts::{CopyReceipt, ReceiptTable};
+use super::removals::RemovalLog;
 use crate::arena::{Arena, Evacuation, SharedPage};
+use crate::evidence::RemovalCause;
 use kvfence_core::location::Placement;
 
 /// The memory of one tenant, or of all, in arena bytes.
@@ -72,6 +76,7 @@ pub(super) struct Index {
     /// The tenants that hold memory.
     tenants: BTreeMap<Arc<str>, Tenant>,
     receipts: ReceiptTable,
+    pub(super) removals: RemovalLog,
     disk: Option<DiskLink>,
     /// The argument of the last [`Self::advance_timestamp`].
     now: Timestamp,
@@ -92,6 +97,7 @@ impl Index {
             tenants: BTreeMap::new(),
             total: Usage::default(),
             receipts: ReceiptTable::default(),
+            removals: RemovalLog::default(),
             last_serial: 0,
             copy_serial: 0,
         }
@@ -222,7 +228,9 @@ impl Index {
         block: CommittedBlock,
         insertion: Insertion,
     ) -> Option<Arc<CommittedBlock>> {
-        let displaced = self.remove(id);
+        let displaced = self.remove_for(id, RemovalCause::MaxAge);
+        let is_put = matches!(insertion, Insertion::Put(_));
+        self.removals.record_insertion(id, &block.namespace().tenant, is_put, self.now);
         self.disk().inspect(|disk| disk.pass_on_entry(id, &block, self.now));
         self.copy_serial += 1;
         let (partition, footprint) = (&block.partition, block.partition.footprint);
@@ -346,7 +354,7 @@ impl Index {
 
     /// Removes one purged block.
     pub(super) fn remove_purged(&mut self) -> Option<Arc<CommittedBlock>> {
-        self.remove(self.find_oldest(*self.purged_partitions.first()?)?)
+        self.remove_for(self.find_oldest(*self.purged_partitions.first()?)?, RemovalCause::Purge)
     }
 
     /// Removes a purged block, a copy that a target holds too, or else the policy's next victim among all blocks,
@@ -355,7 +363,10 @@ impl Index {
         self.remove_purged().or_else(|| {
             let select_victim =
                 || Some(self.spare_unwritten_block(self.blocks.select_victim(limit)?, None, self.total));
-            self.remove(self.receipts.find_redundant_copy(None).or_else(select_victim)?)
+            self.remove_for(
+                self.receipts.find_redundant_copy(None).or_else(select_victim)?,
+                RemovalCause::Memory,
+            )
         })
     }
 
@@ -377,7 +388,7 @@ impl Index {
                 ))
             }),
         };
-        self.remove(id?)
+        self.remove_for(id?, RemovalCause::Quota)
     }
 
     /// Returns `victim`, or another block of `tenant` if its write is imminent. `usage` is that of the blocks that compete.

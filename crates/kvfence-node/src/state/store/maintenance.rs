@@ -9,6 +9,7 @@ use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
 use super::claims::abort_put;
 use super::index::Index;
 use super::partition::Partition;
+use crate::evidence::RemovalCause;
 
 /// How often a node calls [`BlockStore::run_maintenance`].
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -17,6 +18,7 @@ impl BlockStore {
     /// Releases purged and expired blocks and purged reservations, applies changed quotas, and erases
     /// free memory and the unwritten memory of slow puts.
     pub fn run_maintenance(&self, now: Timestamp) {
+        self.run_in_batches(|index| index.update_removals(now));
         self.release_purged();
         let mut last_id = 0;
         while let Some(partition) = { self.state.lock().index.find_next_partition(last_id) } {
@@ -57,7 +59,7 @@ impl BlockStore {
     fn release_expired(&self, partition: &Partition, max_age: Duration, now: Timestamp) {
         let block_count = self.run_in_batches(|index| {
             let id = index.find_oldest(partition.id).filter(|_| !partition.is_purged())?;
-            index.get(id)?.is_expired(Some(max_age), now).then(|| index.remove(id))
+            index.get(id)?.is_expired(Some(max_age), now).then(|| index.remove_for(id, RemovalCause::MaxAge))
         });
         self.context.counters.expired_blocks.inc_by(block_count);
     }

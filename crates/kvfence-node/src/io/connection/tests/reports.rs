@@ -1,14 +1,22 @@
 //! What clients report to a node about their prefix lengths.
 
-use kvfence_core::message::PrefixCounts;
+use kvfence_core::report::{Counts, Report, ReportContent, Total};
 
 use super::*;
 use crate::metrics::usage::MAX_ROW_COUNT;
 
 fn create_report(namespace: &Namespace, purpose: Purpose, counts: [u64; 3]) -> Request {
-    let [requested_blocks, prefix_blocks, host_cache_blocks] = counts;
-    let counts = PrefixCounts { requested_blocks, prefix_blocks, host_cache_blocks };
-    Request::ReportPrefixes { namespace: namespace.clone(), purpose, counts }
+    let mut totals = Box::<Counts<u64>>::default();
+    let names = match purpose {
+        Purpose::Restore => [Total::RestoreBlocks, Total::RestoreHits, Total::HostCacheHits],
+        _ => [Total::LookupBlocks, Total::LookupHits, Total::HostCacheHits],
+    };
+    names.into_iter().zip(counts).for_each(|(name, count)| totals[name] = count);
+    Request::Report(Report {
+        namespace: namespace.clone(),
+        identity_id: 1,
+        content: ReportContent::Counts(totals),
+    })
 }
 
 #[tokio::test]
