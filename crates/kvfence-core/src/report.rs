@@ -197,6 +197,7 @@ pub struct IdentityDescription {
     /// The reporting client's host.
     pub host_name: String,
     /// By name, `layout`, `block_tokens`, `block_bytes`, each extra, and each setting behind an extra as `EXTRA.SETTING`.
+    /// The empty `EXTRA.` says that the extra's settings are known.
     /// Extras may be secret, so except for [`SHARD_FIELDS`] and [`POOL_FIELD`] their values are short hashes.
     pub fields: BTreeMap<String, String>,
 }
@@ -227,8 +228,12 @@ impl IdentityDescription {
             (name.clone(), if is_public { value.clone() } else { hash_value(value) })
         });
         let settings = identity.extras().iter().flat_map(|(name, value)| {
-            let settings = find_settings(name, value).into_iter().flatten();
-            settings.map(move |(setting, value)| (format!("{name}.{setting}"), hash_value(value)))
+            let settings = find_settings(name, value);
+            let marker = settings.map(|_| (format!("{name}."), String::new()));
+            let settings = settings.into_iter().flatten();
+            marker
+                .into_iter()
+                .chain(settings.map(move |(setting, value)| (format!("{name}.{setting}"), hash_value(value))))
         });
         let mut byte_count = 0;
         let fields = (fixed_fields.into_iter().chain(extras).chain(settings))

@@ -2,8 +2,11 @@
 //!
 //! A limit that is larger by `x` keeps a block until `x` more bytes have been removed for that limit. The bytes between a
 //! block's removal and its miss therefore give the size that would have avoided the miss. For the maximum age, the time does.
+//!
+//! Samples are thinned as they age: of a generation of age `a`, one in `a` is left. So the table has about four generations'
+//! worth of samples, and still sees a miss after [`MAX_SPARE_LEVEL`] doublings of that distance.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,10 +18,11 @@ use crate::evidence::{Evidence, GROWTH_FACTORS, RemovalCause, RemovalCounts};
 use crate::metrics::activity::{MAX_TENANT_COUNT, find_median_time};
 use crate::metrics::recent::RecentCounts;
 
-/// The table has two generations of this many samples, which fill a hash table of 32,768 slots.
-const GENERATION_LENGTH: usize = 28_672;
-/// A tenant's equal share of a generation covers this many times the blocks that it holds.
-const COVERED_MULTIPLE: u64 = 8;
+/// A generation has one sample for this much memory of the node, within [`GENERATION_LENGTHS`].
+const BYTES_PER_SAMPLE: u64 = 128 << 10;
+const GENERATION_LENGTHS: (u64, u64) = (1024, 16_384);
+/// A sample lasts for at most 2 to this power of generations.
+const MAX_SPARE_LEVEL: u32 = 6;
 /// The requests for one prompt name a block several times: in a lookup, a probe and a get.
 const REPEAT_TIME: Duration = Duration::from_secs(1);
 /// This long after a purge, all samples of its tenant are removed. They are derived from tokens.
@@ -40,15 +44,26 @@ pub(super) struct Removal<'a> {
     pub(super) population: Option<u64>,
 }
 
+#[repr(C, packed(4))]
 struct Sample {
-    tenant_serial: u32,
-    cause: RemovalCause,
-    /// The sample stands for 2 to this power of blocks.
-    level: u8,
     /// The cause's clock at the removal.
     removed_at: f64,
-    /// In seconds of the node's clock, or negative before the first miss.
-    missed_at: f64,
+    tenant_serial: u32,
+    /// The last counted miss, in wrapping units of [`REPEAT_TIME`] / 4.
+    missed_at: Option<u16>,
+    cause: RemovalCause,
+    generation: u8,
+    /// In its first generation, the sample stands for 2 to this power of blocks.
+    level: u8,
+    /// It lasts for 2 to this power of generations.
+    spare_level: u8,
+}
+
+impl Sample {
+    /// Returns 1 in the sample's own generation.
+    fn compute_age(&self, generation: u8) -> u32 {
+        u32::from(generation.wrapping_sub(self.generation)) + 1
+    }
 }
 
 #[derive(Default)]
@@ -83,8 +98,12 @@ struct TenantRow {
 
 #[derive(Default)]
 pub(super) struct RemovalLog {
-    /// By the upper half of the block id, which is a keyed hash. The newer generation is first.
-    generations: [HashMap<u32, Sample>; 2],
+    /// By the upper half of the block id, which is a keyed hash.
+    samples: BTreeMap<u32, Sample>,
+    generation: u8,
+    generation_sample_count: u64,
+    /// The most memory that blocks have held.
+    max_memory_bytes: u64,
     tenants: BTreeMap<Arc<str>, Box<TenantRow>>,
     last_serial: u32,
     /// By cause, for all tenants.
@@ -99,6 +118,10 @@ fn compute_tag(id: BlockId) -> u32 {
 
 fn to_seconds(now: Timestamp) -> f64 {
     now.duration_since(Timestamp::ZERO).as_secs_f64()
+}
+
+fn to_ticks(now: Timestamp) -> u16 {
+    (now.duration_since(Timestamp::ZERO).as_millis() * 4 / REPEAT_TIME.as_millis()) as u16
 }
 
 /// Returns what a larger limit would outlast: removed bytes of the node or of the tenant, or seconds.
@@ -129,22 +152,31 @@ impl RemovalLog {
         row.removed_bytes += byte_count as f64;
         self.removed_bytes[cause as usize] += byte_count as f64;
         let Some(population) = population else { return };
-        let level =
-            (population * COVERED_MULTIPLE).div_ceil(GENERATION_LENGTH as u64).next_power_of_two().ilog2();
-        if id.trailing_zeros() >= level {
-            if self.generations[0].len() >= GENERATION_LENGTH {
-                self.generations.swap(0, 1);
-                self.generations[0].clear();
-            }
-            let sample = Sample {
-                tenant_serial: tenant_row.serial,
-                cause,
-                level: level as u8,
-                removed_at,
-                missed_at: -1.0,
-            };
-            self.generations[0].insert(compute_tag(id), sample);
+        let length =
+            (self.max_memory_bytes / BYTES_PER_SAMPLE).clamp(GENERATION_LENGTHS.0, GENERATION_LENGTHS.1);
+        // A tenant's equal share of a generation covers as many blocks as it holds.
+        let level = population.div_ceil(length).next_power_of_two().ilog2();
+        let Some(spare_level) = id.trailing_zeros().checked_sub(level) else { return };
+        let sample = Sample {
+            removed_at,
+            tenant_serial: tenant_row.serial,
+            missed_at: None,
+            cause,
+            generation: self.generation,
+            level: level as u8,
+            spare_level: spare_level.min(MAX_SPARE_LEVEL) as u8,
+        };
+        self.samples.insert(compute_tag(id), sample);
+        self.generation_sample_count += 1;
+        if self.generation_sample_count >= length {
+            (self.generation, self.generation_sample_count) = (self.generation.wrapping_add(1), 0);
+            self.samples.retain(|_, sample| sample.compute_age(self.generation) <= 1 << sample.spare_level);
         }
+    }
+
+    /// Lets the table grow with the memory that blocks hold.
+    pub(super) fn record_memory(&mut self, byte_count: u64) {
+        self.max_memory_bytes = self.max_memory_bytes.max(byte_count);
     }
 
     fn add_tenant(&mut self, tenant: &Arc<str>) {
@@ -160,25 +192,33 @@ impl RemovalLog {
     /// Records that a read did not find the block with `id`.
     pub(super) fn record_miss(&mut self, id: BlockId, tenant: &str, now: Timestamp) {
         self.count_miss(id, tenant, now, |missed_at| {
-            missed_at < 0.0 || to_seconds(now) >= missed_at + REPEAT_TIME.as_secs_f64()
+            missed_at.is_none_or(|time| to_ticks(now).wrapping_sub(time) >= 4)
         });
     }
 
     /// Records that the block with `id` is back. A writer has computed it, so it was a miss even if no read has named it.
     pub(super) fn record_insertion(&mut self, id: BlockId, tenant: &str, is_put: bool, now: Timestamp) {
-        self.count_miss(id, tenant, now, |missed_at| is_put && missed_at < 0.0);
-        self.generations.iter_mut().for_each(|samples| _ = samples.remove(&compute_tag(id)));
+        self.count_miss(id, tenant, now, |missed_at| is_put && missed_at.is_none());
+        self.samples.remove(&compute_tag(id));
     }
 
-    fn count_miss(&mut self, id: BlockId, tenant: &str, now: Timestamp, is_new: impl FnOnce(f64) -> bool) {
-        let sample = self.generations.iter_mut().find_map(|samples| samples.get_mut(&compute_tag(id)));
+    fn count_miss(
+        &mut self,
+        id: BlockId,
+        tenant: &str,
+        now: Timestamp,
+        is_new: impl FnOnce(Option<u16>) -> bool,
+    ) {
+        let sample = self.samples.get_mut(&compute_tag(id));
         let Some(sample) = sample.filter(|sample| is_new(sample.missed_at)) else { return };
         let Some(tenant_row) = self.tenants.get_mut(tenant).filter(|row| row.serial == sample.tenant_serial)
         else {
             return;
         };
-        sample.missed_at = to_seconds(now);
-        let (row, weight) = (&mut tenant_row.causes[sample.cause as usize], f64::from(sample.level).exp2());
+        sample.missed_at = Some(to_ticks(now));
+        let weight = f64::from(sample.level).exp2()
+            * f64::from(sample.compute_age(self.generation).next_power_of_two());
+        let row = &mut tenant_row.causes[sample.cause as usize];
         let distance = read_cause_clock(sample.cause, &self.removed_bytes, row, now) - sample.removed_at;
         let mut amounts = [0.0; VALUE_COUNT];
         amounts[2] = weight;
@@ -193,9 +233,7 @@ impl RemovalLog {
     pub(super) fn erase_purged_samples(&mut self, now: Timestamp) {
         let due_tenants = BTreeMap::from_iter(self.erasure_times.extract_if(.., |_, time| *time <= now));
         if !due_tenants.is_empty() {
-            for samples in &mut self.generations {
-                samples.retain(|_, sample| !due_tenants.contains_key(&sample.tenant_serial));
-            }
+            self.samples.retain(|_, sample| !due_tenants.contains_key(&sample.tenant_serial));
         }
     }
 }
@@ -219,5 +257,64 @@ impl BlockStore {
         let rows = state.index.removals.tenants.iter();
         rows.map(|(name, row)| (name.clone(), row.causes.each_ref().map(|row| to_removal_counts(row.totals))))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const HELD_COUNT: u64 = 5000;
+
+    fn remove_blocks(log: &mut RemovalLog, block_count: u64, cause: RemovalCause) -> Vec<BlockId> {
+        let (tenant, mut random) = (Arc::from("acme"), SmallRng::seed_from_u64(block_count));
+        let ids = Vec::from_iter((0..block_count).map(|_| random.random()));
+        for &id in &ids {
+            let (age, population) = (Duration::from_secs(3), Some(HELD_COUNT));
+            let removal = Removal {
+                id,
+                tenant: &tenant,
+                cause,
+                age,
+                byte_count: 1,
+                limit_bytes: HELD_COUNT,
+                population,
+            };
+            log.record_removal(removal, Timestamp::ZERO);
+        }
+        ids
+    }
+
+    #[test]
+    fn bounded_sample_estimates_the_misses_that_each_size_avoids() {
+        let mut log = RemovalLog::default();
+        let ids = remove_blocks(&mut log, 200 * HELD_COUNT, RemovalCause::Quota);
+        assert!(log.samples.len() < 5 * GENERATION_LENGTHS.0 as usize, "{} samples", log.samples.len());
+        for id in ids {
+            // A lookup, a restore and a put of one prompt are one miss.
+            (0..2).for_each(|_| log.record_miss(id, "acme", Timestamp::ZERO));
+            log.record_insertion(id, "acme", true, Timestamp::ZERO);
+        }
+        let totals = to_removal_counts(log.tenants["acme"].causes[RemovalCause::Quota as usize].totals);
+        assert_eq!(totals.age_seconds / totals.blocks, 3.0);
+        for (count, factor) in totals.avoidable_misses.into_iter().zip(GROWTH_FACTORS) {
+            let expected = HELD_COUNT as f64 * (factor - 1.0);
+            assert!((count / expected - 1.0).abs() < 0.15, "factor {factor}: {count}, expected {expected}");
+        }
+        assert!(log.samples.is_empty());
+    }
+
+    #[test]
+    fn purge_erases_all_samples_of_its_tenant_in_time() {
+        let mut log = RemovalLog::default();
+        remove_blocks(&mut log, 1000, RemovalCause::Memory);
+        remove_blocks(&mut log, 1001, RemovalCause::Purge);
+        log.erase_purged_samples(Timestamp::ZERO);
+        assert!(!log.samples.is_empty());
+        log.erase_purged_samples(Timestamp::ZERO + PURGED_SAMPLE_TIME);
+        assert!(log.samples.is_empty());
     }
 }

@@ -25,6 +25,7 @@ impl Index {
             if cause == RemovalCause::Quota { tenant_bytes } else { self.total.count_held_bytes() };
         let (population, has_receipt) =
             (tenant_bytes / partition.footprint * self.tenants.len(), self.receipts.get(id).is_some());
+        self.removals.record_memory(self.total.count_held_bytes() as u64);
         let block = self.remove(id)?;
         let is_evicted = matches!(cause, RemovalCause::Memory | RemovalCause::Quota);
         let has_copy = is_evicted
