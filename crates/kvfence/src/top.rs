@@ -1,6 +1,7 @@
 //! `kvfence top`: polls the members and handles keys. `model` derives the rates, and `view` draws them.
 
 mod model;
+mod prefixes;
 mod view;
 
 use std::io::{self, IsTerminal};

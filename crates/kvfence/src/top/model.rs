@@ -1,10 +1,11 @@
 //! Rates from consecutive snapshots.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 
 use kvfence_client::Ring;
-use kvfence_node::status::{Counters, DiskStatus, NodeStatus, PrefixStatus};
+use kvfence_node::status::{Counters, DiskStatus};
 
+use super::prefixes::PrefixIncreases;
 use crate::snapshot::{MemberSnapshot, format_summary, list_warnings};
 
 /// More samples than a terminal has columns.
@@ -69,47 +70,6 @@ impl Rates {
     }
 }
 
-/// What clients reported during one refresh, by tenant and model version.
-#[derive(Clone, Debug, Default)]
-pub struct PrefixIncreases(BTreeMap<(String, String), [u64; 4]>);
-
-impl PrefixIncreases {
-    fn add_node(&mut self, old: &NodeStatus, new: &NodeStatus) {
-        let list_counts = |row: &PrefixStatus| {
-            [
-                row.lookup_requested_blocks,
-                row.lookup_hit_blocks,
-                row.restore_requested_blocks,
-                row.restore_hit_blocks,
-            ]
-        };
-        for row in &new.prefixes {
-            let is_same = |other: &&PrefixStatus| {
-                (&other.tenant, &other.model_version) == (&row.tenant, &row.model_version)
-            };
-            let old_counts = old.prefixes.iter().find(is_same).map(list_counts).unwrap_or_default();
-            let totals = self.0.entry((row.tenant.clone(), row.model_version.clone())).or_default();
-            for (index, count) in list_counts(row).into_iter().enumerate() {
-                totals[index] += count.saturating_sub(old_counts[index]);
-            }
-        }
-    }
-
-    /// Returns the hit and the requested blocks of each tenant and model version. A restore usually
-    /// repeats the blocks that a lookup found, so those count once.
-    pub fn iter_counts(&self) -> impl Iterator<Item = (&(String, String), [f64; 2])> {
-        self.0.iter().map(|(name, &[lookup_requested, lookup_hits, restore_requested, restore_hits])| {
-            let repeated_count = lookup_hits.min(restore_requested);
-            let counts = [lookup_hits + restore_hits, lookup_requested + restore_requested];
-            (name, counts.map(|count| count.saturating_sub(repeated_count) as f64))
-        })
-    }
-
-    pub fn sum_counts(&self) -> [f64; 2] {
-        self.iter_counts().fold([0.0; 2], |sums, (_, counts)| [sums[0] + counts[0], sums[1] + counts[1]])
-    }
-}
-
 pub struct NodeRow {
     pub snapshot: MemberSnapshot,
     pub rates: Option<Rates>,
@@ -122,8 +82,10 @@ pub struct Model {
     pub rows: Vec<NodeRow>,
     /// The sums over all nodes, newest first.
     pub history: VecDeque<Rates>,
-    /// Newest first.
-    pub prefix_history: VecDeque<PrefixIncreases>,
+    /// The hit and the requested blocks of each refresh, newest first.
+    pub hit_history: VecDeque<[f64; 2]>,
+    /// What clients reported during the last refresh.
+    pub prefixes: PrefixIncreases,
 }
 
 impl Model {
@@ -147,14 +109,16 @@ impl Model {
             self.rows.iter().filter_map(|row| row.rates).fold(Rates::default(), Rates::add_rates),
         );
         self.history.truncate(HISTORY_LENGTH);
-        self.prefix_history.push_front(prefixes);
-        self.prefix_history.truncate(HISTORY_LENGTH);
+        self.hit_history.push_front(prefixes.sum_counts());
+        self.hit_history.truncate(HISTORY_LENGTH);
+        self.prefixes = prefixes;
     }
 }
 
 #[cfg(test)]
 pub mod tests {
     use kvfence_core::ring::{Epoch, Generation, Member, MemberState};
+    use kvfence_node::status::{NodeStatus, PrefixStatus};
 
     use super::*;
 
@@ -173,6 +137,9 @@ pub mod tests {
                 lookup_hit_blocks: get_hits,
                 restore_requested_blocks: get_hits,
                 restore_hit_blocks: get_hits,
+                served_tokens: 256 * get_hits,
+                prefill_tokens: 1000,
+                prefill_gpu_seconds: 0.1,
                 ..PrefixStatus::default()
             }],
             ..NodeStatus::default()
@@ -201,6 +168,6 @@ pub mod tests {
         let read_rates: Vec<_> = model.rows.iter().map(|row| row.rates.map(|rates| rates.reads)).collect();
         assert_eq!(read_rates, [Some(30.0), None]);
         assert_eq!(model.history[0].reads, 30.0);
-        assert_eq!(model.prefix_history[0].sum_counts(), [60.0, 600.0]);
+        assert_eq!(model.hit_history[0], [60.0, 600.0]);
     }
 }

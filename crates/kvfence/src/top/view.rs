@@ -8,7 +8,7 @@ use ratatui::style::{Color, Style, Stylize};
 use ratatui::text::{Line, Text};
 use ratatui::widgets::{Block, RenderDirection, Row, Sparkline, Table, TableState};
 
-use super::model::{Model, NodeRow, PrefixIncreases, Rates};
+use super::model::{Model, NodeRow, Rates};
 use crate::output::{escape_control_characters, format_percentage};
 
 /// The title and width of each column after the name, the state and the epoch.
@@ -30,17 +30,21 @@ const VALUE_COLUMNS: [(&str, u16); 12] = [
 const DISK_COLUMNS: [(&str, u16); 3] = [("DISK", 6), ("D-READ/s", 9), ("D-WRITE/s", 9)];
 const DISK_COLUMN_INDEX: usize = 5;
 const PAGE_ROW_COUNT: u16 = 20;
+/// The tenants above the nodes, unless they have the whole screen.
+const TENANT_ROW_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct View {
     table_state: TableState,
     is_sorted_by_load: bool,
+    has_only_tenants: bool,
 }
 
 impl View {
     pub fn handle_key(&mut self, key: KeyCode) {
         match key {
             KeyCode::Char('s') => self.is_sorted_by_load ^= true,
+            KeyCode::Char('t') => self.has_only_tenants ^= true,
             KeyCode::Down | KeyCode::Char('j') => self.table_state.select_next(),
             KeyCode::Up | KeyCode::Char('k') => self.table_state.select_previous(),
             KeyCode::PageDown => self.table_state.scroll_down_by(PAGE_ROW_COUNT),
@@ -50,11 +54,12 @@ impl View {
     }
 
     pub fn render_model(&mut self, frame: &mut Frame, model: &Model) {
+        let tenant_count = model.prefixes.list_active().len().min(TENANT_ROW_COUNT);
         let heights = [
             Constraint::Length(1),
             Constraint::Length(model.warnings.len() as u16),
             Constraint::Length(5),
-            Constraint::Length(1),
+            Constraint::Length(if self.has_only_tenants { 0 } else { tenant_count as u16 + 2 }),
             Constraint::Fill(1),
             Constraint::Length(1),
         ];
@@ -64,11 +69,17 @@ impl View {
         frame
             .render_widget(Text::from_iter(model.warnings.iter().map(String::as_str)).yellow(), warning_area);
         render_history(frame, history_area, model);
-        frame.render_widget(Line::from(format_prefix_hit_rates(model)), prefix_area);
-        self.render_table(frame, table_area, model);
+        if self.has_only_tenants {
+            frame.render_stateful_widget(create_tenant_table(model), table_area, &mut self.table_state);
+        } else {
+            let height = prefix_area.height.saturating_sub(1);
+            frame.render_widget(create_tenant_table(model), Rect { height, ..prefix_area });
+            self.render_table(frame, table_area, model);
+        }
+        let other_table = if self.has_only_tenants { "nodes" } else { "all tenants" };
         let other_order = if self.is_sorted_by_load { "name" } else { "load" };
         frame.render_widget(
-            format!("q quit   s sort by {other_order}   ↑ ↓ PgUp PgDn scroll").dim(),
+            format!("q quit   s sort by {other_order}   t {other_table}   ↑ ↓ PgUp PgDn scroll").dim(),
             help_area,
         );
     }
@@ -120,7 +131,7 @@ fn render_history(frame: &mut Frame, area: Rect, model: &Model) {
     let list_rates = |get_value: fn(&Rates) -> f64| model.history.iter().map(get_value).collect();
     let title = format!("Read {:.0}/s {}/s", total.reads, format_bytes(total.sent_bytes));
     frame.render_widget(create_chart(title, list_rates(|rates| rates.reads)).cyan(), read_area);
-    let counts = model.prefix_history.iter().map(PrefixIncreases::sum_counts);
+    let counts = model.hit_history.iter().copied();
     let [hits, requested] = counts.clone().next().unwrap_or_default();
     let title = format!("Prefix hit rate {}", format_percentage(hits, requested));
     let hit_chart = create_chart(title, counts.map(|[hits, requested]| 100.0 * hits / requested).collect());
@@ -129,16 +140,26 @@ fn render_history(frame: &mut Frame, area: Rect, model: &Model) {
     frame.render_widget(create_chart(title, list_rates(|rates| rates.writes)).magenta(), write_area);
 }
 
-/// Lists the tenants and model versions with the most requested blocks first.
-fn format_prefix_hit_rates(model: &Model) -> String {
-    let mut rows: Vec<_> =
-        model.prefix_history.front().into_iter().flat_map(PrefixIncreases::iter_counts).collect();
-    rows.retain(|(_, [_, requested])| *requested > 0.0);
-    rows.sort_by_key(|(_, [_, requested])| std::cmp::Reverse(*requested as u64));
-    let texts = rows.into_iter().map(|((tenant, model_version), [hits, requested])| {
-        format!("{tenant}/{model_version} {}", format_percentage(hits, requested))
+fn create_tenant_table(model: &Model) -> Table<'static> {
+    let tenants = model.prefixes.list_active();
+    let names = Vec::from_iter(
+        tenants
+            .iter()
+            .map(|((tenant, version), _)| escape_control_characters(&format!("{tenant}/{version}"))),
+    );
+    let name_width = names.iter().map(String::len).fold(20, usize::max).min(64) as u16;
+    let rows = names.into_iter().zip(tenants).map(|(name, (_, row))| {
+        let [hits, requested] = row.count_blocks();
+        let saved = row.compute_saved_gpus().map_or("-".into(), |count| format!("{count:.2}"));
+        create_row(
+            [name],
+            vec![format_percentage(hits, requested), format!("{:.0}", row.tokens_per_second), saved],
+        )
     });
-    escape_control_characters(&texts.collect::<Vec<_>>().join("   "))
+    let titles = ["HIT RATE", "TOKENS SERVED/s", "GPU s SAVED/s"];
+    Table::new(rows, [name_width].into_iter().chain(titles.map(|title| title.len() as u16 + 1)))
+        .header(create_row(["TENANT/MODEL VERSION".into()], titles.map(str::to_owned).into()).bold())
+        .row_highlight_style(Style::new().reversed())
 }
 
 fn format_bytes(byte_count: f64) -> String {
@@ -200,7 +221,7 @@ fn create_node_row(row: &NodeRow, has_disk: bool) -> Row<'static> {
     })
 }
 
-fn create_row(labels: [String; 3], values: Vec<String>) -> Row<'static> {
+fn create_row<const N: usize>(labels: [String; N], values: Vec<String>) -> Row<'static> {
     Row::new(
         labels
             .map(Line::from)
@@ -243,7 +264,20 @@ mod tests {
     #[test]
     fn restoring_the_blocks_that_a_lookup_found_does_not_raise_the_hit_rate() {
         let screen = render_screen(&mut View::default(), 120, 24);
-        assert!(screen.contains("Prefix hit rate 10.0%") && screen.contains("acme/v1 10.0%"), "{screen}");
+        assert!(screen.contains("Prefix hit rate 10.0%"), "{screen}");
+    }
+
+    #[test]
+    fn tenant_row_has_the_served_tokens_and_the_saved_time() {
+        let mut view = View::default();
+        for has_nodes in [true, false] {
+            let screen = Vec::from_iter(render_screen(&mut view, 120, 24).split_whitespace()).join(" ");
+            assert!(
+                screen.contains("acme/v1 10.0% 315904 31.59") && screen.contains("idle") == has_nodes,
+                "{screen}"
+            );
+            view.handle_key(KeyCode::Char('t'));
+        }
     }
 
     #[test]
