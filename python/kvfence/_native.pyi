@@ -286,6 +286,7 @@ class Client:
         thread_count: int | None = None,
         host_cache_bytes: int | None = None,
         host_cache_directory: str | PathLike[str] | None = None,
+        reports_served_tokens: bool = False,
     ) -> Self: ...
     def restore(
         self, keys: KeyChain, buffer: _Memory, timeout: float | None = None, *, allow_holes: bool = False
@@ -331,8 +332,20 @@ class Client:
     ) -> Handle:
         """Only a "reported" lookup counts in the prefix hit rate. A "recheck" also delays no eviction."""
 
-    def report_misses(self, identity: Identity, block_count: int) -> None:
-        """Add to the prefix hit rate the blocks that must be computed after an "unreported" lookup."""
+    def report_misses(self, identity: Identity, block_count: int, *, position: int | None = None) -> None:
+        """Add to the prefix hit rate the blocks that must be computed after an "unreported" lookup.
+
+        `position` is the index of the first of them in its prompt.
+        """
+
+    def report_served_tokens(self, identity: Identity, token_count: int) -> None:
+        """Count prompt tokens that the engine took from the cache, if `reports_served_tokens` is set."""
+
+    def report_prefill(self, identity: Identity, token_count: int, gpu_seconds: float) -> None:
+        """Add a sample of the prefill rate. `gpu_seconds` is the duration times the number of GPUs."""
+
+    def describe_extra(self, name: str, value: str, settings: dict[str, str]) -> None:
+        """Declare that the extra `name` with `value` is a digest of `settings`, for `kvfence diagnose`."""
 
     def submit_background_store(
         self,

@@ -222,7 +222,8 @@ impl Client {
     #[pyo3(signature = (
         seeds, token = None, *, token_file = None, cluster_name = None, tls_authority_file = None,
         tls_server_name = None, default_timeout = 1.0, stall_timeout = None, max_background_bytes = 1073741824,
-        connections_per_node = None, thread_count = None, host_cache_bytes = None, host_cache_directory = None
+        connections_per_node = None, thread_count = None, host_cache_bytes = None, host_cache_directory = None,
+        reports_served_tokens = false
     ))]
     #[expect(clippy::too_many_arguments, reason = "these are Python keyword arguments")]
     fn new(
@@ -240,6 +241,7 @@ impl Client {
         #[pyo3(from_py_with = extract_optional_integer)] thread_count: Option<i128>,
         #[pyo3(from_py_with = extract_optional_integer)] host_cache_bytes: Option<i128>,
         host_cache_directory: Option<PathBuf>,
+        reports_served_tokens: bool,
     ) -> PyResult<Self> {
         check_seeds(&seeds)?;
         if tls_server_name.is_some() && tls_authority_file.is_none() {
@@ -254,6 +256,7 @@ impl Client {
         let (token_file, tls_authority_file) =
             (token_file.map(make_absolute), tls_authority_file.map(make_absolute));
         let mut config = ClientConfig::new(seeds);
+        config.reports_served_tokens = reports_served_tokens;
         config.token_file = token_file.as_deref().map(TokenFile::load).transpose()?;
         config.token = token.map(|text| text.parse::<Token>()).transpose().map_err(create_value_error)?;
         config.cluster_name = cluster_name.unwrap_or(config.cluster_name);
@@ -416,13 +419,52 @@ impl Client {
     }
 
     /// Add misses to the prefix hit rate.
+    #[pyo3(signature = (identity, block_count, *, position = None))]
     fn report_misses(
         &self,
         identity: &Identity,
         #[pyo3(from_py_with = extract_integer)] block_count: i128,
+        #[pyo3(from_py_with = extract_optional_integer)] position: Option<i128>,
     ) -> PyResult<()> {
         let block_count = convert_integer("block_count", block_count)?;
-        self.get_session()?.client.report_misses(&identity.0, block_count);
+        let position = position.map(|value| convert_integer("position", value)).transpose()?;
+        self.get_session()?.client.report_misses_at(&identity.0, block_count, position);
+        Ok(())
+    }
+
+    /// Count prompt tokens that the engine took from the cache.
+    fn report_served_tokens(
+        &self,
+        identity: &Identity,
+        #[pyo3(from_py_with = extract_integer)] token_count: i128,
+    ) -> PyResult<()> {
+        self.get_session()?
+            .client
+            .report_served_tokens(&identity.0, convert_integer("token_count", token_count)?);
+        Ok(())
+    }
+
+    /// Add a sample of the prefill rate.
+    fn report_prefill(
+        &self,
+        identity: &Identity,
+        #[pyo3(from_py_with = extract_integer)] token_count: i128,
+        #[pyo3(from_py_with = extract_seconds)] gpu_seconds: f64,
+    ) -> PyResult<()> {
+        let (token_count, gpu_time) =
+            (convert_integer("token_count", token_count)?, convert_timeout("gpu_seconds", gpu_seconds)?);
+        self.get_session()?.client.report_prefill(&identity.0, token_count, gpu_time);
+        Ok(())
+    }
+
+    /// Declare that an extra's value is a digest of `settings`.
+    fn describe_extra(
+        &self,
+        name: &str,
+        value: &str,
+        settings: std::collections::BTreeMap<String, String>,
+    ) -> PyResult<()> {
+        self.get_session()?.client.describe_extra(name, value, settings);
         Ok(())
     }
 
@@ -498,6 +540,7 @@ impl Client {
         keywords.set_item("connections_per_node", self.config.connections_per_node)?;
         keywords.set_item("host_cache_bytes", self.config.host_cache_bytes)?;
         keywords.set_item("host_cache_directory", &self.config.host_cache_directory)?;
+        keywords.set_item("reports_served_tokens", self.config.reports_served_tokens)?;
         keywords.set_item("thread_count", self.thread_count)?;
         Ok((PyTuple::empty(py), keywords))
     }

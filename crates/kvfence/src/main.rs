@@ -4,6 +4,7 @@ mod check_engine;
 mod check_model;
 mod clear_host_cache;
 mod demo;
+mod diagnose;
 mod explain;
 mod log_format;
 mod log_queue;
@@ -51,6 +52,8 @@ enum Command {
     Status(status::StatusOptions),
     /// Show load, hit rate, memory and epoch of each node, live
     Top(top::TopOptions),
+    /// Print the likely cause of a tenant's misses, the evidence and the remedy
+    Diagnose(diagnose::DiagnoseOptions),
     /// Print the node of each block of a prompt, and why a block misses
     Explain(explain::ExplainOptions),
     /// Check that two engines share state through the cache and answer as one without it
@@ -97,6 +100,7 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
             Command::Coordinator(command) => serve::run_coordinator(command.options).await,
             Command::Status(options) => status::print_status(options).await,
             Command::Top(options) => top::run_top(options).await,
+            Command::Diagnose(options) => diagnose::print_diagnosis(options).await,
             Command::Explain(options) => explain::explain_prompt(options).await,
             Command::CheckEngine(options) => check_engine::check_engines(&options),
             Command::CheckModel(options) => check_model::check_model(options),

@@ -5,6 +5,7 @@ mod check_engine;
 mod connection_limit;
 mod demo;
 mod descriptor_limit;
+mod diagnose;
 mod disk;
 mod errors;
 mod host_cache;
