@@ -20,9 +20,11 @@ use kvfence_node::evidence::{GROWTH_FACTORS, RemovalCause};
 use serde_json::{Value, json};
 
 use self::decision::diagnose_tenant;
-use self::findings::{Finding, format_seconds};
+use self::findings::Finding;
 use self::summary::Summary;
-use crate::output::{escape_control_characters, format_percentage, print_json, print_line, print_table};
+use crate::output::{
+    escape_control_characters, format_percentage, format_seconds, print_json, print_line, print_table,
+};
 
 /// The most identities in the table. The JSON has all.
 const MAX_PRINTED_IDENTITY_COUNT: usize = 16;

@@ -51,6 +51,16 @@ pub fn format_percentage(part: f64, total: f64) -> String {
     if total > 0.0 { format!("{:.1}%", 100.0 * part / total) } else { "-".into() }
 }
 
+/// Formats a duration with two or three digits.
+pub fn format_seconds(seconds: f64) -> String {
+    match seconds {
+        ..10.0 => format!("{seconds:.1} s"),
+        ..120.0 => format!("{seconds:.0} s"),
+        ..7200.0 => format!("{:.0} min", seconds / 60.0),
+        _ => format!("{:.1} h", seconds / 3600.0),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -13,7 +13,6 @@ use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::balance::CacheWeight;
-use super::reports::ReportSettings;
 use crate::config::LookupMode;
 use crate::outcome::{Operation, Outcome, Reason};
 
@@ -51,6 +50,15 @@ pub struct Settings {
     pub random_seed: u64,
     /// What reports say.
     pub reports: ReportSettings,
+}
+
+/// The part of the settings that concerns reports.
+#[derive(Clone, Debug, Default)]
+pub struct ReportSettings {
+    /// Tells operators where an identity is in use.
+    pub host_name: String,
+    /// See `ClientConfig::reports_served_tokens`.
+    pub is_caller_counting_tokens: bool,
 }
 
 impl Settings {

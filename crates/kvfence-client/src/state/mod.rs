@@ -35,8 +35,10 @@ mod store;
 mod timers;
 mod window;
 
-pub use action::{Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, Settings, TICK};
+pub use action::{
+    Action, CallId, CallRequest, ConnectionId, Notice, ReportSettings, RingOffer, Settings, TICK,
+};
 pub use balance::CacheWeight;
 pub use machine::State;
 pub use pool::Targets;
-pub use reports::{CallerReport, ReportSettings};
+pub use reports::CallerReport;

@@ -9,7 +9,7 @@ use kvfence_core::identity::Identity;
 use kvfence_core::report::{Counts, IdentityDescription, IdentityId, Report, ReportContent, Total};
 use kvfence_core::time::Timestamp;
 
-use super::action::CallRequest;
+use super::action::{CallRequest, ReportSettings};
 use crate::outcome::{Operation, Outcome};
 
 /// The least time between two rounds of reports.
@@ -26,15 +26,6 @@ const DESCRIPTION_INTERVAL: Duration = Duration::from_secs(15);
 const MAX_DESCRIBED_COUNT: usize = 1024;
 /// The most fields whose settings are kept.
 const MAX_FIELD_COUNT: usize = 64;
-
-/// The part of the settings that concerns reports.
-#[derive(Clone, Debug, Default)]
-pub struct ReportSettings {
-    /// Tells operators where an identity is in use.
-    pub host_name: String,
-    /// See `ClientConfig::reports_served_tokens`.
-    pub is_caller_counting_tokens: bool,
-}
 
 /// What only the caller knows. `Client` has a method for each.
 #[allow(missing_docs, reason = "the methods of `Client` document the variants")]

@@ -22,6 +22,9 @@ use crate::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
 /// The most entries that one call removes, so that the caller's lock is held for a bounded time.
 pub(super) const MAX_REMOVALS_PER_CALL: usize = 512;
 
+/// The most ended copies that wait for the host. Further ones are not reported.
+const MAX_ENDED_COPY_COUNT: usize = 16_384;
+
 /// A block that has a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Probe {
@@ -211,6 +214,32 @@ impl DiskState {
             drive.log.remove_record(&mut self.index, slot);
         }
         self.index.remove(slot);
+    }
+
+    /// Removes an entry for `cause`, unless it is purged.
+    pub(super) fn end_entry(&mut self, slot: u32, cause: EndCause) {
+        let (entry, partition) = (self.index.get(slot), self.index.get_partition(slot));
+        if entry.is_evicted && self.ended_copies.len() < MAX_ENDED_COPY_COUNT {
+            let tenant = &partition.namespace.tenant;
+            self.ended_copies.push_back(EndedCopy {
+                id: self.index.compute_block_id(slot),
+                tenant: tenant.clone(),
+                cause: if partition.is_purged { EndCause::Purge } else { cause },
+                age_origin: entry.info.age_origin,
+                record_bytes: self.index.count_record_bytes(slot),
+                limit_bytes: match cause {
+                    EndCause::Quota => self.index.get_usage(tenant).record_bytes,
+                    _ => self.config.count_capacity_bytes(),
+                },
+                population: (partition.by_age.len() * self.index.partitions.len()) as u64,
+            });
+        }
+        self.remove_entry(slot);
+    }
+
+    /// Returns the oldest copy that the host has not taken.
+    pub fn pop_ended_copy(&mut self) -> Option<EndedCopy> {
+        self.ended_copies.pop_front()
     }
 
     /// Returns the drive with the most records for its size.

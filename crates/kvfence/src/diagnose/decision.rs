@@ -8,11 +8,11 @@ use kvfence_core::report::{Cause, Count, Total};
 use kvfence_node::evidence::{LostMember, RemovalCause};
 
 use super::findings::{
-    Finding, LikelyCause, describe_depth, describe_removals, describe_split, describe_transfers,
-    format_seconds, format_share,
+    Finding, LikelyCause, describe_depth, describe_removals, describe_split, describe_transfers, format_share,
 };
 use super::identities::find_split;
 use super::summary::Summary;
+use crate::output::format_seconds;
 
 /// A cause of this share of the requested blocks is a fault.
 const SIGNIFICANT_SHARE: f64 = 0.05;

@@ -6,7 +6,7 @@ use kvfence_node::evidence::{GROWTH_FACTORS, RemovalCause};
 
 use super::identities::Split;
 use super::summary::Summary;
-use crate::output::format_percentage;
+use crate::output::{format_percentage, format_seconds};
 
 /// The most differing fields in a sentence.
 const MAX_NAMED_FIELD_COUNT: usize = 12;
@@ -69,15 +69,6 @@ pub struct Finding {
     pub evidence: Vec<String>,
     /// The fields in which a split's identities differ.
     pub fields: Vec<String>,
-}
-
-pub fn format_seconds(seconds: f64) -> String {
-    match seconds {
-        ..10.0 => format!("{seconds:.1} s"),
-        ..120.0 => format!("{seconds:.0} s"),
-        ..7200.0 => format!("{:.0} min", seconds / 60.0),
-        _ => format!("{:.1} h", seconds / 3600.0),
-    }
 }
 
 pub fn format_share(share: f64) -> String {

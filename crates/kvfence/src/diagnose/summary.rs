@@ -7,9 +7,8 @@ use kvfence_core::report::{Cause, Count, DEPTH_BUCKET_COUNT, Total};
 use kvfence_node::evidence::{Evidence, GROWTH_FACTORS, HALF_LIVES, LostMember, RemovalCause, Window};
 use serde::Serialize;
 
-use super::findings::format_seconds;
 use super::identities::{IdentityUse, merge_identities};
-use crate::output::format_percentage;
+use crate::output::{format_percentage, format_seconds};
 
 /// The short window is used if it had this many reads at the tenant's last report.
 const MIN_READ_COUNT: f64 = 50.0;

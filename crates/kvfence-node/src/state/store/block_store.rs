@@ -20,6 +20,7 @@ use super::context::StoreContext;
 use super::disk_link::DiskLink;
 use super::index::{Index, Usage};
 use super::ring_view::RingView;
+use crate::evidence::{Evidence, RemovalCause, RemovalCounts};
 
 /// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
 pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;
@@ -262,6 +263,16 @@ impl BlockStore {
     /// Returns the tenants that hold memory, sorted by name.
     pub fn list_tenants(&self) -> Vec<(Arc<str>, Usage)> {
         self.state.lock().index.list_tenants()
+    }
+
+    /// Sets the fields of `evidence` that concern the removed blocks of `tenant`.
+    pub(crate) fn add_removal_evidence(&self, tenant: &str, evidence: &mut Evidence, now: Timestamp) {
+        self.state.lock().index.removals.add_evidence(tenant, evidence, now);
+    }
+
+    /// Returns the totals by cause of each tenant that has lost blocks in this epoch.
+    pub(crate) fn list_removals(&self) -> Vec<(Arc<str>, [RemovalCounts; RemovalCause::ALL.len()])> {
+        self.state.lock().index.removals.list_totals()
     }
 
     pub(super) fn create_name<'a>(&self, namespace: &'a Namespace, key: &'a BlockKey) -> BlockName<'a> {

@@ -13,7 +13,6 @@ use std::time::Duration;
 use kvfence_core::eviction::BlockId;
 use kvfence_core::time::Timestamp;
 
-use super::block_store::BlockStore;
 use crate::evidence::{Evidence, GROWTH_FACTORS, RemovalCause, RemovalCounts};
 use crate::metrics::activity::{MAX_TENANT_COUNT, find_median_time};
 use crate::metrics::recent::RecentCounts;
@@ -236,13 +235,10 @@ impl RemovalLog {
             self.samples.retain(|_, sample| !due_tenants.contains_key(&sample.tenant_serial));
         }
     }
-}
 
-impl BlockStore {
     /// Sets the fields of `evidence` that concern the removed blocks of `tenant`.
-    pub(crate) fn add_removal_evidence(&self, tenant: &str, evidence: &mut Evidence, now: Timestamp) {
-        let state = self.state.lock();
-        let Some(row) = state.index.removals.tenants.get(tenant) else { return };
+    pub(super) fn add_evidence(&self, tenant: &str, evidence: &mut Evidence, now: Timestamp) {
+        let Some(row) = self.tenants.get(tenant) else { return };
         evidence.purge_seconds_ago = row.purged_at.map(|time| now.duration_since(time).as_secs_f64());
         for (index, cause_row) in row.causes.iter().enumerate() {
             for (window, values) in evidence.windows.iter_mut().zip(cause_row.recent.compute_values(now)) {
@@ -252,9 +248,8 @@ impl BlockStore {
     }
 
     /// Returns the totals by [`RemovalCause`] of each tenant that has lost blocks in this epoch.
-    pub(crate) fn list_removals(&self) -> Vec<(Arc<str>, [RemovalCounts; CAUSE_COUNT])> {
-        let state = self.state.lock();
-        let rows = state.index.removals.tenants.iter();
+    pub(super) fn list_totals(&self) -> Vec<(Arc<str>, [RemovalCounts; CAUSE_COUNT])> {
+        let rows = self.tenants.iter();
         rows.map(|(name, row)| (name.clone(), row.causes.each_ref().map(|row| to_removal_counts(row.totals))))
             .collect()
     }
