@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use kvfence_client::state::ProgressReport;
 use kvfence_core::membership::Timing;
 use kvfence_core::ring::RunLayout;
 use kvfence_node::arena::Arena;
@@ -156,6 +157,8 @@ pub struct Context {
     pub node_hosts: Vec<HostId>,
     pub groups: Vec<ClientGroup>,
     pub host_caches: BTreeMap<HostId, HostCache>,
+    /// By host and client index, the last report of each client with a long transfer.
+    pub progress_reports: BTreeMap<(HostId, usize), ProgressReport>,
     /// The drive and the checkpoint of each host, as of its last planned exit.
     pub saved_disks: BTreeMap<HostId, (DriveContent, Vec<u8>)>,
     /// The number of control messages and health transitions, by name.

@@ -64,6 +64,7 @@ impl World {
                 node_hosts: Vec::new(),
                 groups: Vec::new(),
                 host_caches: BTreeMap::new(),
+                progress_reports: BTreeMap::new(),
                 saved_disks: BTreeMap::new(),
                 event_counts: BTreeMap::new(),
                 restart_count: 0,

@@ -1,11 +1,12 @@
 //! Carries out the state machine's actions outside its lock.
 
-use std::sync::{Arc, Condvar};
+use std::sync::{Arc, Condvar, Once};
 use std::time::Duration;
 
 use kvfence_core::ring::Ring;
 use kvfence_host_cache::{CacheKey, HostCache};
 use kvfence_net::ClientSecurity;
+use kvfence_net::clock::read_clock;
 use tokio::sync::Notify;
 
 use super::cached::{CachedRead, check_copies, update_tenants};
@@ -14,12 +15,13 @@ use super::commands::CommandQueue;
 use super::connection::ConnectionTask;
 use super::deadlines::Deadlines;
 use super::events::{EventSink, Followup};
+use super::progress_file::ProgressFile;
 use crate::admin::request_ring;
 use crate::config::ClientConfig;
 use crate::metrics::Metrics;
 use crate::outcome::{Outcome, Reason};
 use crate::runtime::Runtime;
-use crate::state::{Action, ConnectionId, Notice, Settings};
+use crate::state::{Action, ConnectionId, Notice, ProgressReport, Settings};
 use crate::sync::Mutex;
 
 /// All clients of a host hear of a removal together, and each then scans the host cache. A random delay spreads that.
@@ -64,6 +66,8 @@ pub(super) struct Resources {
     pub(super) timer_changed: Notify,
     published: Mutex<Published>,
     ring_changed: Condvar,
+    progress_file: ProgressFile,
+    progress_warning: Once,
 }
 
 impl Resources {
@@ -89,6 +93,8 @@ impl Resources {
             timer_changed: Notify::new(),
             published: Mutex::default(),
             ring_changed: Condvar::new(),
+            progress_file: ProgressFile::new(),
+            progress_warning: Once::new(),
         }
     }
 
@@ -202,6 +208,15 @@ impl Resources {
                     timeout,
                 ));
             }
+            Effect::Other(Action::ShareProgress { report, needs_answer }, _) => {
+                let (resources, sink) = (self.clone(), sink.clone());
+                runtime.control().spawn(async move {
+                    let reports = resources.exchange_reports(report);
+                    if needs_answer {
+                        sink.post(move |state, now| state.handle_peer_progress(now, &reports));
+                    }
+                });
+            }
             Effect::Other(Action::Notify(notice), _) => self.report_notice(notice),
             Effect::Other(..) => {}
         }
@@ -219,6 +234,20 @@ impl Resources {
             let answer = answer.map_err(|error| (Reason::from(&error), format!("{seed}: {error}")));
             sink.post(move |state, now| state.handle_seed_answer(now, attempt_id, answer));
         }
+    }
+
+    /// Without the file, the client has no peers.
+    fn exchange_reports(&self, report: ProgressReport) -> Vec<(u64, ProgressReport)> {
+        let generation = self.get_ring().version.generation;
+        self.progress_file.exchange_reports(report, generation, read_clock()).unwrap_or_else(|error| {
+            self.progress_warning.call_once(|| {
+                let path = self.progress_file.path.clone();
+                self.runtime.logger.log(move || {
+                    tracing::warn!(?path, %error, "cannot use the progress file; the shards of an engine may advance unequally");
+                });
+            });
+            Vec::new()
+        })
     }
 
     fn report_notice(&self, notice: Notice) {

@@ -13,6 +13,7 @@ mod dispatcher;
 mod driver;
 mod effects;
 mod events;
+mod progress_file;
 mod receive;
 mod send;
 mod stored_copies;

@@ -13,6 +13,7 @@ use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::balance::CacheWeight;
+use super::link_peers::ProgressReport;
 use crate::config::LookupMode;
 use crate::outcome::{Operation, Outcome, Reason};
 
@@ -179,6 +180,9 @@ pub enum Action {
         sent_at: Timestamp,
         answers: Vec<(BlockKey, Option<Commit>)>,
     },
+    /// Replaces the report that the other clients on the host's link see. With `needs_answer`, it is answered by
+    /// `handle_peer_progress`.
+    ShareProgress { report: ProgressReport, needs_answer: bool },
     /// Asks a seed for its ring on a connection of its own. Answered by `handle_seed_answer`.
     FetchRing { attempt_id: u64, seed_index: usize, timeout: Duration },
     /// Revokes the access to the call's memory, and returns `outcome` to the caller.

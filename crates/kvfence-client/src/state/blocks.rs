@@ -345,6 +345,7 @@ impl Blocks {
         let (whole, positions, _) = self.request.keys.to_parts();
         Transfer {
             chain_hash: whole.last().map_or(0, BlockKey::to_short_hash),
+            later_count: whole.len() - positions.end,
             positions,
             block_bytes: self.block_bytes(),
             deadline: self.deadline(),

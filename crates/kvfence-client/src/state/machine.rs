@@ -2,6 +2,7 @@
 
 mod connections;
 mod links;
+mod peers;
 mod replies;
 mod rings;
 
@@ -55,6 +56,8 @@ pub struct State {
     deferred_calls: BTreeSet<CallId>,
     /// Until then, each call asks about one run at a time.
     serial_until: Timestamp,
+    /// Whether [`Timer::Progress`] or the answer to its action is due.
+    is_exchanging: bool,
 }
 
 impl State {
@@ -74,6 +77,7 @@ impl State {
             changed_calls: BTreeSet::new(),
             deferred_calls: BTreeSet::new(),
             serial_until: Timestamp::ZERO,
+            is_exchanging: false,
         }
     }
 
@@ -231,6 +235,7 @@ impl State {
                 self.send_reserves(node);
             } else {
                 self.context.timers.set_time(Timer::Discovery, Some(self.context.discovery.poll_timeout()));
+                self.start_exchanges();
                 let Some(timer) = self.context.timers.pop_due(now) else { break };
                 self.handle_timer(timer);
             }
@@ -270,6 +275,7 @@ impl State {
             Timer::Connect(node) => pool.handle_timeout(node),
             Timer::SlowLink(node) => self.context.update_breaker(node, |breaker| breaker.handle_slow_link()),
             Timer::Links => self.check_links(),
+            Timer::Progress => self.share_progress(),
             Timer::Reports => self.send_reports(),
         }
     }

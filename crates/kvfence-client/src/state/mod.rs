@@ -12,7 +12,7 @@
 //! | `ring` | Which ring is current, which members may hold a block, and which ring existed at a past time |
 //! | `pool` | Which connection carries a request, when it is silent, and when it is replaced |
 //! | `health` | Whether calls avoid a node, and when it is pinged. That never changes a block's candidates. |
-//! | `window`, `link_rate` | Which blocks of which calls may use the client's link |
+//! | `window`, `link_rate`, `link_peers` | Which blocks of which calls may use the client's link |
 //! | `restore` | Whom a restore or lookup asks, and where its prefix ends |
 //! | `store` | Where a store reserves, and whether and with which age it commits |
 //!
@@ -25,6 +25,7 @@ mod blocks;
 mod call;
 mod context;
 mod health;
+mod link_peers;
 mod link_rate;
 mod machine;
 mod pool;
@@ -39,6 +40,7 @@ pub use action::{
     Action, CallId, CallRequest, ConnectionId, Notice, ReportSettings, RingOffer, Settings, TICK,
 };
 pub use balance::CacheWeight;
+pub use link_peers::{Progress, ProgressReport};
 pub use machine::State;
 pub use pool::Targets;
 pub use reports::CallerReport;

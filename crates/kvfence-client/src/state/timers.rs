@@ -22,6 +22,8 @@ pub(super) enum Timer {
     Links,
     /// The node's breaker opens, because a trial has not raised the limit of its link.
     SlowLink(NodeId),
+    /// The client tells the other clients on its link about its progress.
+    Progress,
     /// The prefix reports are sent.
     Reports,
 }

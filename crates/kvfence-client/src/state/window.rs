@@ -11,6 +11,7 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 
 use super::action::{CallId, NodeId};
+use super::link_peers::{LinkPeers, Progress};
 use super::link_rate::{LinkRate, QUEUE_TIME};
 
 /// The least payload in flight.
@@ -28,6 +29,8 @@ const RANK_FACTOR: f64 = 4.0;
 /// A call may always have this much requested from one node: one block in transfer, and the next one.
 const MIN_NODE_BLOCK_COUNT: usize = 2;
 const MIN_NODE_BYTES: f64 = (4 << 20) as f64;
+/// A transfer is *long* if it takes this share of its remaining time, so that eight of them on one link would be cut.
+const LONG_TRANSFER_SHARE: f64 = 1.0 / 8.0;
 /// Bounds the work of one event. Later calls advance once earlier ones have ended.
 const MAX_SCANNED_CALL_COUNT: usize = 256;
 
@@ -36,6 +39,8 @@ pub(super) struct Transfer {
     /// Identifies the whole chain, and the call's slice of it.
     pub(super) chain_hash: u64,
     pub(super) positions: Range<usize>,
+    /// The blocks of the chain behind the slice, which later calls may transfer.
+    pub(super) later_count: usize,
     pub(super) block_bytes: usize,
     pub(super) deadline: Timestamp,
 }
@@ -93,6 +98,10 @@ impl Entry {
     fn count_in_flight_bytes(&self) -> usize {
         self.demand.in_flight_count * self.transfer.block_bytes
     }
+
+    fn count_remaining_bytes(&self) -> usize {
+        (self.demand.in_flight_count + self.demand.waiting_count) * self.transfer.block_bytes
+    }
 }
 
 /// The calls that wait for the same node.
@@ -105,13 +114,15 @@ struct Group {
 #[derive(Default)]
 pub(super) struct Window {
     pub(super) rate: LinkRate,
+    peers: LinkPeers,
     entries: BTreeMap<Rank, Entry>,
     ranks: BTreeMap<CallId, Rank>,
     /// By chain and end position, the call that a following slice must not overtake.
     slice_ends: BTreeMap<(u64, usize), Rank>,
     waiting_calls: BTreeSet<Rank>,
-    /// The sum over all entries.
+    /// The sums over all entries.
     in_flight_bytes: usize,
+    remaining_bytes: usize,
     /// Whether a demand has changed since [`Self::poll_grant`] last found nothing.
     is_changed: bool,
 }
@@ -124,6 +135,41 @@ impl Window {
     /// Returns the time that the link needs for the payload in flight.
     pub(super) fn estimate_drain_time(&self) -> Duration {
         Duration::from_secs_f64(self.in_flight_bytes as f64 / self.rate.bytes_per_second())
+    }
+
+    /// See [`LinkRate::record_block`].
+    pub(super) fn record_block(&mut self, byte_count: usize, elapsed: Duration) {
+        self.rate.record_block(byte_count, elapsed);
+        self.peers.record_block(byte_count);
+    }
+
+    /// Whether `remaining_bytes` and the rest of the chain of `entry` are a long transfer for its deadline.
+    fn is_long(&self, Entry { transfer, .. }: &Entry, remaining_bytes: usize, now: Timestamp) -> bool {
+        let byte_count = remaining_bytes + transfer.later_count * transfer.block_bytes;
+        let time = LONG_TRANSFER_SHARE * transfer.deadline.duration_since(now).as_secs_f64();
+        byte_count as f64 > self.rate.bytes_per_second() * time
+    }
+
+    pub(super) fn has_long_transfer(&self, now: Timestamp) -> bool {
+        self.entries.values().next().is_some_and(|entry| self.is_long(entry, self.remaining_bytes, now))
+    }
+
+    /// Returns what to tell the peers, and leaves them if the long transfer has ended.
+    pub(super) fn update_progress(&mut self, now: Timestamp) -> Option<Progress> {
+        if !self.has_long_transfer(now) {
+            self.peers.end_session();
+            self.is_changed = true;
+        }
+        self.peers.create_progress(self.in_flight_bytes)
+    }
+
+    /// Records the progress of the other clients on the link, by their ids.
+    pub(super) fn record_peers(&mut self, peers: &BTreeMap<u64, Progress>, now: Timestamp) {
+        if self.has_long_transfer(now) {
+            let lead_bytes = self.peers.count_lead_bytes();
+            self.peers.record_peers(peers, (self.in_flight_bytes, self.rate.bytes_per_second()), now);
+            self.is_changed |= self.peers.count_lead_bytes() < lead_bytes;
+        }
     }
 
     /// Returns `None` unless `call` was added.
@@ -170,7 +216,9 @@ impl Window {
         let entry = self.entries.get_mut(&rank).expect("a rank has an entry");
         let previous_bytes = self.in_flight_bytes;
         self.in_flight_bytes -= entry.count_in_flight_bytes();
+        self.remaining_bytes -= entry.count_remaining_bytes();
         entry.demand = demand;
+        self.remaining_bytes += entry.count_remaining_bytes();
         self.in_flight_bytes += entry.count_in_flight_bytes();
         self.rate.record_in_flight(previous_bytes, self.in_flight_bytes, demand.node_delay, now);
         if demand.waiting_count > 0 {
@@ -186,7 +234,7 @@ impl Window {
         let rank = self.waiting_calls.first().filter(|_| self.is_changed)?;
         let entry = &self.entries[rank];
         let total_bytes = self.in_flight_bytes + entry.demand.waiting_count * entry.transfer.block_bytes;
-        let grant = if total_bytes as f64 <= self.compute_limit(entry, now) {
+        let grant = if total_bytes as f64 + self.peers.count_lead_bytes() <= self.compute_limit(entry, now) {
             Some((rank.1, entry.demand.waiting_count))
         } else {
             self.find_grant(now)
@@ -198,7 +246,9 @@ impl Window {
     /// Returns the first call that has room behind the calls before it. Later ones do not count, so none delays it.
     fn find_grant(&self, now: Timestamp) -> Option<(CallId, usize)> {
         let (mut groups, mut chain_nodes) = (BTreeMap::<_, Group>::new(), BTreeMap::new());
+        let mut remaining_bytes = 0;
         for (rank, entry) in self.entries.iter().take(MAX_SCANNED_CALL_COUNT) {
+            remaining_bytes += entry.count_remaining_bytes();
             let node = *chain_nodes.entry(entry.first_call).or_insert(entry.demand.node);
             let group = groups.entry(node).or_default();
             group.in_flight_bytes += entry.count_in_flight_bytes() as f64;
@@ -209,7 +259,9 @@ impl Window {
             let get_cap = |other| if other == node { f64::INFINITY } else { limit * NODE_SHARE };
             let used_bytes: f64 =
                 groups.iter().map(|(&other, group)| group.in_flight_bytes.min(get_cap(other))).sum();
-            let (room, waiting_count) = (limit - used_bytes, entry.demand.waiting_count);
+            let lead_bytes =
+                if self.is_long(entry, remaining_bytes, now) { self.peers.count_lead_bytes() } else { 0.0 };
+            let (room, waiting_count) = (limit - used_bytes - lead_bytes, entry.demand.waiting_count);
             if room > 0.0 && room >= (limit * MIN_GRANT_SHARE).min(waiting_count as f64 * block_bytes) {
                 return Some((rank.1, waiting_count.min((room / block_bytes).ceil() as usize)));
             }
@@ -251,7 +303,11 @@ mod tests {
     fn start_call(window: &mut Window, chain_hash: u64, positions: Range<usize>, node: u64) -> usize {
         let (call, waiting_count) = (CallId(window.ranks.len() as u64), positions.len());
         let deadline = NOW + Duration::from_secs(1);
-        window.add_call(call, Transfer { chain_hash, positions, block_bytes: BLOCK_BYTES, deadline }, NOW);
+        window.add_call(
+            call,
+            Transfer { chain_hash, positions, later_count: 0, block_bytes: BLOCK_BYTES, deadline },
+            NOW,
+        );
         let mut demand = Demand { waiting_count, node: Some(NodeId(node)), ..Demand::default() };
         window.set_demand(call, demand, NOW);
         while let Some((granted_call, block_count)) = window.poll_grant(NOW) {

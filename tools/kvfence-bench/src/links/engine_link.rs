@@ -25,6 +25,7 @@ const OVERSUBSCRIPTION: f64 = 1.5;
 /// The time in which the link delivers what was sent before a deadline.
 const DRAIN_TIME: Duration = Duration::from_millis(300);
 const CONCURRENT_COUNT: usize = 4;
+const MAX_SHARD_COUNT: usize = 8;
 const SLOT_COUNT: usize = 16;
 const BLOCKS_PER_SLOT: usize = 2;
 
@@ -35,9 +36,42 @@ enum Case {
     OneCall,
     /// Of one client.
     ConcurrentCalls,
-    /// One call of each, as from the processes of an engine. They know nothing of each other.
+    /// One call of each, as from separate engines.
     ConcurrentClients,
     SlotRing,
+    /// With tensor parallelism, each client has a part of every block, and the engine uses the shortest prefix.
+    FourShards,
+    EightShards,
+    /// Four shards, each with a slot ring.
+    ShardRings,
+}
+
+impl Case {
+    const ALL: [Self; 7] = [
+        Self::OneCall,
+        Self::ConcurrentCalls,
+        Self::ConcurrentClients,
+        Self::SlotRing,
+        Self::FourShards,
+        Self::EightShards,
+        Self::ShardRings,
+    ];
+
+    fn count_chains(self) -> usize {
+        match self {
+            Self::OneCall | Self::SlotRing => 1,
+            Self::EightShards => MAX_SHARD_COUNT,
+            _ => CONCURRENT_COUNT,
+        }
+    }
+
+    fn has_shards(self) -> bool {
+        matches!(self, Self::FourShards | Self::EightShards | Self::ShardRings)
+    }
+
+    fn has_slot_rings(self) -> bool {
+        matches!(self, Self::SlotRing | Self::ShardRings)
+    }
 }
 
 /// The result of one case.
@@ -46,7 +80,7 @@ pub struct Measurement {
     block_bytes: usize,
     is_store: bool,
     case: Case,
-    /// The sum over the chains.
+    /// The sum over the chains, or the shortest prefix of the shards.
     prefix_blocks: usize,
     /// The payload on the host's link, in blocks.
     carried_blocks: f64,
@@ -88,7 +122,7 @@ impl Chain {
         let seeds = StandinIdentity::new("acme", "v1", "fp8").derive_seeds(&tokens, 1);
         let mut state = vec![0; block_count * block_bytes];
         state.chunks_mut(block_bytes).zip(&seeds).for_each(|(block, seed)| seed.fill_block(block));
-        let slot_count = if case == Case::SlotRing { SLOT_COUNT } else { 0 };
+        let slot_count = if case.has_slot_rings() { SLOT_COUNT } else { 0 };
         let slots = (0..slot_count).map(|_| vec![1; BLOCKS_PER_SLOT * block_bytes]).collect();
         Ok(Self { keys: identity.derive_keys(&tokens)?, seeds, state, slots })
     }
@@ -161,11 +195,11 @@ impl Testbed<'_> {
     fn measure_case(&self, block_bytes: usize, direction: Direction, case: Case) -> Result<Measurement> {
         let (is_store, payload_rate) =
             (direction == Direction::Store, self.network.hosts[0].link_rate * PAYLOAD_FRACTION);
-        let chain_count = if matches!(case, Case::OneCall | Case::SlotRing) { 1 } else { CONCURRENT_COUNT };
+        let chain_count = case.count_chains();
+        let part_bytes = if case.has_shards() { block_bytes.div_ceil(chain_count) } else { block_bytes };
         let total_bytes = OVERSUBSCRIPTION * payload_rate * TIMEOUT.as_secs_f64();
-        let block_count = (total_bytes as usize).div_ceil(chain_count * block_bytes);
-        let mut chains =
-            map_in_parallel(0..chain_count, |_| Chain::generate(block_bytes, block_count, case))?;
+        let block_count = (total_bytes as usize).div_ceil(chain_count * part_bytes);
+        let mut chains = map_in_parallel(0..chain_count, |_| Chain::generate(part_bytes, block_count, case))?;
         for chain in chains.iter_mut().filter(|_| !is_store) {
             let prefix = self.writer.store(&chain.keys, &chain.state, SETUP_TIMEOUT)?.prefix_blocks;
             ensure!(
@@ -177,10 +211,10 @@ impl Testbed<'_> {
         let (first_seconds, start) = (self.read_busy_seconds(direction)?, Instant::now());
         let hit_counts = thread::scope(|scope| {
             let threads = Vec::from_iter(chains.iter_mut().enumerate().map(|(index, chain)| {
-                let client = &self.clients[if case == Case::ConcurrentClients { index } else { 0 }];
-                scope.spawn(move || match case {
-                    Case::SlotRing => chain.run_stream(client, direction),
-                    _ => chain.run_call(client, direction),
+                let client = &self.clients[if case == Case::ConcurrentCalls { 0 } else { index }];
+                scope.spawn(move || match case.has_slot_rings() {
+                    true => chain.run_stream(client, direction),
+                    false => chain.run_call(client, direction),
                 })
             }));
             threads
@@ -191,15 +225,17 @@ impl Testbed<'_> {
         let link_use = (self.read_busy_seconds(direction)? - first_seconds) / start.elapsed().as_secs_f64();
         thread::sleep(DRAIN_TIME);
         let carried_bytes = (self.read_busy_seconds(direction)? - first_seconds) * payload_rate;
-        let (mut prefix_blocks, mut wrong_hits) = (0, 0);
+        let (mut prefixes, mut wrong_hits) = (Vec::new(), 0);
         for (chain, mut hit_count) in chains.iter_mut().zip(hit_counts) {
             if is_store {
                 chain.state.fill(0);
                 hit_count = self.writer.restore(&chain.keys, &mut chain.state, SETUP_TIMEOUT)?.prefix_blocks;
             }
-            prefix_blocks += hit_count;
+            prefixes.push(hit_count);
             wrong_hits += chain.count_wrong_hits(hit_count);
         }
+        let prefix_blocks =
+            if case.has_shards() { prefixes.into_iter().min().unwrap_or(0) } else { prefixes.iter().sum() };
         let carried_blocks = carried_bytes / block_bytes as f64;
         Ok(Measurement { block_bytes, is_store, case, prefix_blocks, carried_blocks, link_use, wrong_hits })
     }
@@ -223,14 +259,14 @@ pub fn measure_engine_link(
     let mut measurements = Vec::new();
     for size in &options.engine_link {
         // A client's threads inherit the namespace of the thread that creates it.
-        let clients = map_in_parallel(0..CONCURRENT_COUNT, |_| {
+        let clients = map_in_parallel(0..MAX_SHARD_COUNT, |_| {
             network.hosts[0].enter_namespace()?;
             connect_client(&servers).map(Arc::new)
         })?;
         let testbed = Testbed { network: &network, writer: connect_client(&servers)?, clients };
         for _ in 0..options.repeats.get() {
             for direction in [Direction::Restore, Direction::Store] {
-                for case in [Case::OneCall, Case::ConcurrentCalls, Case::ConcurrentClients, Case::SlotRing] {
+                for case in Case::ALL {
                     measurements.push(testbed.measure_case(
                         (size.0 / options.divisor) as usize,
                         direction,

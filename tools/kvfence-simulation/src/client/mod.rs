@@ -175,6 +175,15 @@ impl Client {
                     .iter()
                     .for_each(|(key, commit)| _ = cache.confirm(&namespace, key, epoch, commit.as_ref()));
             }
+            Action::ShareProgress { report, needs_answer } => {
+                context.progress_reports.remove(&(self.host, self.index));
+                if needs_answer {
+                    let peers = context.progress_reports.range((self.host, 0)..(self.host + 1, 0));
+                    let reports = Vec::from_iter(peers.map(|(key, report)| (key.1 as u64, *report)));
+                    context.progress_reports.insert((self.host, self.index), report);
+                    self.state.handle_peer_progress(now, &reports);
+                }
+            }
             Action::FetchRing { attempt_id, timeout, .. } => {
                 let node =
                     *context.node_hosts.choose(&mut context.network.random).expect("the world has a node");

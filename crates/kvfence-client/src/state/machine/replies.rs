@@ -68,7 +68,7 @@ impl State {
                 return None;
             };
             let sent_at = *sent_at;
-            state.context.download_window.rate.record_block(get.block_bytes, now.duration_since(sent_at));
+            state.context.download_window.record_block(get.block_bytes, now.duration_since(sent_at));
             let evidence = state.create_evidence(node, sent_at, grant);
             let (call, index) = state.context.pool.get_table(id).take_block(request_id, position)?;
             state.update_restore(call, |restore, context| {
@@ -265,7 +265,7 @@ impl State {
                 let evidence = self.create_evidence(responder.node, sent_at, grant);
                 self.update_call(call, |call, context| {
                     let elapsed = context.now.duration_since(reserved_at);
-                    context.upload_window.rate.record_block(call.blocks().block_bytes(), elapsed);
+                    context.upload_window.record_block(call.blocks().block_bytes(), elapsed);
                     let decision = check_answer(call.blocks(), index, answer, &evidence, context);
                     if let (Decision::Accepted(Reason::Ok), Some(commit)) = (&decision, commit)
                         && context.settings.has_host_cache

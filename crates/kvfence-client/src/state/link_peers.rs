@@ -1,0 +1,125 @@
+//! Keeps the clients that share one direction of a host's link at equal progress. `journal/shared-link.md` has the
+//! reasons.
+//!
+//! TCP gives them very different shares, but an engine can use only the shortest prefix of its shards. So each client
+//! with a long transfer publishes its *position*, a count of delivered bytes. Its *lead* over the last *peer* counts as
+//! payload in flight. The last client has no lead, so some client can always continue.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+/// The interval between two exchanges of [`Progress`].
+pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(2);
+/// A client drops its lead while less than this share of the link is in use, because the last peer then waits for
+/// something else. A measured rate can be twice too high.
+const MIN_LINK_USE: f64 = 0.5;
+
+/// What a client tells its peers about one direction. A wrong value costs only time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The delivered bytes, counted from the last peer's position at the time when the client joined.
+    pub position: u64,
+    /// The delivered bytes since the client's start.
+    pub delivered_bytes: u64,
+    /// The payload before the client's frontiers.
+    pub in_flight_bytes: u64,
+}
+
+/// The progress of downloads and of uploads, each only during a long transfer.
+pub type ProgressReport = [Option<Progress>; 2];
+
+/// The time since the client has joined its peers.
+struct Session {
+    started_at: Timestamp,
+    updated_at: Timestamp,
+    position: u64,
+    last_position: Option<u64>,
+    /// By peer id, its last [`Progress::delivered_bytes`].
+    peer_delivered_bytes: BTreeMap<u64, u64>,
+    /// What all clients have delivered since `started_at`, less what they had in flight when they were first seen.
+    carried_bytes: f64,
+    /// The highest mean rate of `carried_bytes`, which is a lower bound of the link's.
+    bytes_per_second: f64,
+    /// The bytes by which the deliveries are behind [`MIN_LINK_USE`].
+    unused_bytes: f64,
+}
+
+#[derive(Default)]
+pub(super) struct LinkPeers {
+    delivered_bytes: u64,
+    session: Option<Session>,
+}
+
+impl LinkPeers {
+    pub(super) fn record_block(&mut self, byte_count: usize) {
+        self.delivered_bytes += byte_count as u64;
+        if let Some(session) = &mut self.session {
+            session.position = session.position.saturating_add(byte_count as u64);
+            session.carried_bytes += byte_count as f64;
+            session.unused_bytes -= byte_count as f64;
+        }
+    }
+
+    pub(super) fn count_lead_bytes(&self) -> f64 {
+        let Some(Session { position, last_position: Some(last_position), .. }) = self.session else {
+            return 0.0;
+        };
+        position.saturating_sub(last_position) as f64
+    }
+
+    /// Returns `None` unless the client has joined.
+    pub(super) fn create_progress(&self, in_flight_bytes: usize) -> Option<Progress> {
+        let (position, in_flight_bytes) = (self.session.as_ref()?.position, in_flight_bytes as u64);
+        Some(Progress { position, delivered_bytes: self.delivered_bytes, in_flight_bytes })
+    }
+
+    pub(super) fn end_session(&mut self) {
+        self.session = None;
+    }
+
+    /// Joins `peers`, or records their progress. `own_rate` is the client's measured rate.
+    pub(super) fn record_peers(
+        &mut self,
+        peers: &BTreeMap<u64, Progress>,
+        (in_flight_bytes, own_rate): (usize, f64),
+        now: Timestamp,
+    ) {
+        let last_position = peers.values().map(|peer| peer.position).min();
+        let session = self.session.get_or_insert_with(|| Session {
+            started_at: now,
+            updated_at: now,
+            position: last_position.unwrap_or(0),
+            last_position,
+            peer_delivered_bytes: BTreeMap::new(),
+            carried_bytes: -(in_flight_bytes as f64),
+            bytes_per_second: 0.0,
+            unused_bytes: 0.0,
+        });
+        session.last_position = last_position;
+        session.peer_delivered_bytes.retain(|id, _| peers.contains_key(id));
+        for (&id, peer) in peers {
+            match session.peer_delivered_bytes.insert(id, peer.delivered_bytes) {
+                Some(previous_bytes) => {
+                    let byte_count = peer.delivered_bytes.saturating_sub(previous_bytes) as f64;
+                    session.carried_bytes += byte_count;
+                    session.unused_bytes -= byte_count;
+                }
+                None => session.carried_bytes -= peer.in_flight_bytes as f64,
+            }
+        }
+        let elapsed = now.duration_since(session.started_at).max(EXCHANGE_INTERVAL);
+        session.bytes_per_second =
+            session.bytes_per_second.max(session.carried_bytes / elapsed.as_secs_f64());
+        let interval = now.duration_since(std::mem::replace(&mut session.updated_at, now));
+        session.unused_bytes +=
+            MIN_LINK_USE * session.bytes_per_second.max(own_rate) * interval.as_secs_f64();
+        // A block counts when it is complete, so the link may have carried nearly all that is in flight.
+        let uncounted_bytes: f64 = peers.values().map(|peer| peer.in_flight_bytes as f64).sum();
+        if session.unused_bytes > uncounted_bytes {
+            session.position = session.position.min(last_position.unwrap_or(u64::MAX));
+        }
+        session.unused_bytes = session.unused_bytes.clamp(0.0, uncounted_bytes);
+    }
+}
