@@ -15,6 +15,8 @@ pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(2);
 /// A client drops its lead while less than this share of the link is in use, because the last peer then waits for
 /// something else. A measured rate can be twice too high.
 const MIN_LINK_USE: f64 = 0.5;
+/// A call ignores the lead if it needs less than this part of an equal share, because its deadline will not cut it.
+const MIN_NEEDED_SHARE: f64 = 0.5;
 
 /// What a client tells its peers about one direction. A wrong value costs only time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +44,8 @@ struct Session {
     carried_bytes: f64,
     /// The highest mean rate of `carried_bytes`, which is a lower bound of the link's.
     bytes_per_second: f64,
+    /// The link's rate over the number of its clients.
+    equal_rate: f64,
     /// The bytes by which the deliveries are behind [`MIN_LINK_USE`].
     unused_bytes: f64,
 }
@@ -67,6 +71,13 @@ impl LinkPeers {
             return 0.0;
         };
         position.saturating_sub(last_position) as f64
+    }
+
+    /// Returns what the lead takes from the window of a call that needs `needed_rate` to end by its deadline.
+    pub(super) fn compute_charge(&self, needed_rate: f64) -> f64 {
+        let may_be_cut =
+            self.session.as_ref().is_some_and(|session| needed_rate > MIN_NEEDED_SHARE * session.equal_rate);
+        if may_be_cut { self.count_lead_bytes() } else { 0.0 }
     }
 
     /// Returns `None` unless the client has joined.
@@ -95,6 +106,7 @@ impl LinkPeers {
             peer_delivered_bytes: BTreeMap::new(),
             carried_bytes: -(in_flight_bytes as f64),
             bytes_per_second: 0.0,
+            equal_rate: 0.0,
             unused_bytes: 0.0,
         });
         session.last_position = last_position;
@@ -113,8 +125,9 @@ impl LinkPeers {
         session.bytes_per_second =
             session.bytes_per_second.max(session.carried_bytes / elapsed.as_secs_f64());
         let interval = now.duration_since(std::mem::replace(&mut session.updated_at, now));
-        session.unused_bytes +=
-            MIN_LINK_USE * session.bytes_per_second.max(own_rate) * interval.as_secs_f64();
+        let link_rate = session.bytes_per_second.max(own_rate);
+        session.equal_rate = link_rate / (peers.len() + 1) as f64;
+        session.unused_bytes += MIN_LINK_USE * link_rate * interval.as_secs_f64();
         // A block counts when it is complete, so the link may have carried nearly all that is in flight.
         let uncounted_bytes: f64 = peers.values().map(|peer| peer.in_flight_bytes as f64).sum();
         if session.unused_bytes > uncounted_bytes {

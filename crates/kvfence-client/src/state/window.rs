@@ -33,6 +33,8 @@ const MIN_NODE_BYTES: f64 = (4 << 20) as f64;
 const LONG_TRANSFER_SHARE: f64 = 1.0 / 8.0;
 /// Bounds the work of one event. Later calls advance once earlier ones have ended.
 const MAX_SCANNED_CALL_COUNT: usize = 256;
+/// After a scan without a grant, the next one waits this long for each call, which bounds the scans' CPU time.
+const SCAN_DELAY_PER_CALL: Duration = Duration::from_micros(4);
 
 /// The constant properties of a call.
 pub(super) struct Transfer {
@@ -102,6 +104,12 @@ impl Entry {
     fn count_remaining_bytes(&self) -> usize {
         (self.demand.in_flight_count + self.demand.waiting_count) * self.transfer.block_bytes
     }
+
+    /// Returns the rate at which `remaining_bytes` and the rest of the chain would end at the deadline.
+    fn compute_needed_rate(&self, remaining_bytes: usize, now: Timestamp) -> f64 {
+        let Transfer { later_count, block_bytes, deadline, .. } = self.transfer;
+        (remaining_bytes + later_count * block_bytes) as f64 / deadline.duration_since(now).as_secs_f64()
+    }
 }
 
 /// The calls that wait for the same node.
@@ -125,6 +133,8 @@ pub(super) struct Window {
     remaining_bytes: usize,
     /// Whether a demand has changed since [`Self::poll_grant`] last found nothing.
     is_changed: bool,
+    /// The payload in flight after that scan, and the time until which no other one is made unless that has halved.
+    scan_delay: (usize, Timestamp),
 }
 
 impl Window {
@@ -143,15 +153,11 @@ impl Window {
         self.peers.record_block(byte_count);
     }
 
-    /// Whether `remaining_bytes` and the rest of the chain of `entry` are a long transfer for its deadline.
-    fn is_long(&self, Entry { transfer, .. }: &Entry, remaining_bytes: usize, now: Timestamp) -> bool {
-        let byte_count = remaining_bytes + transfer.later_count * transfer.block_bytes;
-        let time = LONG_TRANSFER_SHARE * transfer.deadline.duration_since(now).as_secs_f64();
-        byte_count as f64 > self.rate.bytes_per_second() * time
-    }
-
     pub(super) fn has_long_transfer(&self, now: Timestamp) -> bool {
-        self.entries.values().next().is_some_and(|entry| self.is_long(entry, self.remaining_bytes, now))
+        self.entries.values().next().is_some_and(|entry| {
+            entry.compute_needed_rate(self.remaining_bytes, now)
+                > LONG_TRANSFER_SHARE * self.rate.bytes_per_second()
+        })
     }
 
     /// Returns what to tell the peers, and leaves them if the long transfer has ended.
@@ -166,9 +172,9 @@ impl Window {
     /// Records the progress of the other clients on the link, by their ids.
     pub(super) fn record_peers(&mut self, peers: &BTreeMap<u64, Progress>, now: Timestamp) {
         if self.has_long_transfer(now) {
-            let lead_bytes = self.peers.count_lead_bytes();
+            let had_lead = self.peers.count_lead_bytes() > 0.0;
             self.peers.record_peers(peers, (self.in_flight_bytes, self.rate.bytes_per_second()), now);
-            self.is_changed |= self.peers.count_lead_bytes() < lead_bytes;
+            self.is_changed |= !peers.is_empty() || had_lead;
         }
     }
 
@@ -222,7 +228,9 @@ impl Window {
         self.in_flight_bytes += entry.count_in_flight_bytes();
         self.rate.record_in_flight(previous_bytes, self.in_flight_bytes, demand.node_delay, now);
         if demand.waiting_count > 0 {
-            self.waiting_calls.insert(rank);
+            if self.waiting_calls.insert(rank) {
+                self.scan_delay = Default::default();
+            }
         } else {
             self.waiting_calls.remove(&rank);
         }
@@ -236,10 +244,15 @@ impl Window {
         let total_bytes = self.in_flight_bytes + entry.demand.waiting_count * entry.transfer.block_bytes;
         let grant = if total_bytes as f64 + self.peers.count_lead_bytes() <= self.compute_limit(entry, now) {
             Some((rank.1, entry.demand.waiting_count))
+        } else if now < self.scan_delay.1 && self.in_flight_bytes > self.scan_delay.0 / 2 {
+            return None;
         } else {
             self.find_grant(now)
         };
-        self.is_changed = grant.is_some();
+        if grant.is_none() {
+            let delay = SCAN_DELAY_PER_CALL * (self.entries.len().min(MAX_SCANNED_CALL_COUNT) as u32 - 1);
+            (self.is_changed, self.scan_delay) = (false, (self.in_flight_bytes, now + delay));
+        }
         grant
     }
 
@@ -259,8 +272,7 @@ impl Window {
             let get_cap = |other| if other == node { f64::INFINITY } else { limit * NODE_SHARE };
             let used_bytes: f64 =
                 groups.iter().map(|(&other, group)| group.in_flight_bytes.min(get_cap(other))).sum();
-            let lead_bytes =
-                if self.is_long(entry, remaining_bytes, now) { self.peers.count_lead_bytes() } else { 0.0 };
+            let lead_bytes = self.peers.compute_charge(entry.compute_needed_rate(remaining_bytes, now));
             let (room, waiting_count) = (limit - used_bytes - lead_bytes, entry.demand.waiting_count);
             if room > 0.0 && room >= (limit * MIN_GRANT_SHARE).min(waiting_count as f64 * block_bytes) {
                 return Some((rank.1, waiting_count.min((room / block_bytes).ceil() as usize)));
