@@ -175,9 +175,8 @@ fn calls_that_the_engines_link_cuts_deliver_a_prefix_of_what_it_carried() {
     let results: Value =
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("no results: {output:?}"));
     let measurements = results["measurements"].as_array().unwrap();
-    assert!(output.status.success() && measurements.len() == 8, "{output:?}");
-    // Clients that share a link can fall below the share, as `docs/performance.md` states.
-    for measurement in measurements.iter().filter(|measurement| measurement["case"] != "concurrent-clients") {
+    assert!(output.status.success() && measurements.len() == 14, "{output:?}");
+    for measurement in measurements {
         let carried_blocks = get_number(measurement, "/carried_blocks");
         assert!((1.0..340.0).contains(&carried_blocks), "the link did not cut the call: {measurement}");
         assert!(get_number(measurement, "/prefix_blocks") >= 0.85 * carried_blocks, "{measurement}");

@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use kvfence_client::Operation::{self, Restore, Store};
+use kvfence_client::Operation::{self, Lookup, Restore, Store};
 use kvfence_client::{Identity, KeyChain};
 use kvfence_simulation::{CallRecord, Fault, Link, Settings, Workload};
 use support::{Cluster, HOUR, SECOND};
@@ -119,11 +119,24 @@ fn measure_shard_shares(shard_count: usize) -> [f64; 2] {
 
 /// With tensor parallelism, each process restores one shard of a prompt, and the engine uses the shortest prefix.
 #[test]
-#[should_panic(expected = "known issue")]
 fn shortest_prefix_of_the_shards_on_one_link_is_most_of_what_it_carries() {
-    let [[_, control], [total_share, shortest_share]] = [1, 8].map(measure_shard_shares);
-    assert!(control.min(total_share) >= MIN_PREFIX_SHARE, "{control:.2}, {total_share:.2}");
-    assert!(shortest_share >= MIN_PREFIX_SHARE, "known issue: the shortest prefix is {shortest_share:.2}");
+    let shares = [1, 4, 8].map(measure_shard_shares);
+    assert!(shares.as_flattened().iter().all(|&share| share >= MIN_PREFIX_SHARE), "{shares:.2?}");
+}
+
+#[test]
+fn shards_on_one_link_store_equal_prefixes() {
+    let (link, block_bytes) = (Link::from_gigabits(10.0), 5 * MIB);
+    let mut fixture = Fixture::start(0, [16, 8], block_bytes, link);
+    for _ in 0..3 {
+        let chains = [(); 8].map(|()| fixture.prepare_chain(Store, 48));
+        fixture.cluster.world.start_call_on_each_client(fixture.clients, Store, &chains);
+        fixture.wait_for_calls(chains.len());
+        let prefixes =
+            chains.map(|keys| fixture.cluster.world.run_call(fixture.writer, Lookup, keys).successful_blocks);
+        let byte_count = prefixes.iter().min().unwrap() * prefixes.len() * block_bytes;
+        assert!(byte_count as f64 >= MIN_PREFIX_SHARE * link.bytes_per_second, "{prefixes:?}");
+    }
 }
 
 /// Returns the sum of the prefixes of four processes over what their link can carry, for each of `round_count` rounds.
@@ -136,26 +149,22 @@ fn measure_shares(fixture: &mut Fixture, link: Link, round_count: usize) -> Vec<
 
 /// A new client assumes 10 MB/s, which is eight times its share of the slower link.
 #[test]
-#[should_panic(expected = "known issue")]
 fn first_restores_of_new_clients_keep_their_prefixes_on_a_link_of_40_megabits() {
     let [control, share] = [(0.4, 400 << 10), (0.04, 40 << 10)].map(|(gigabits, block_bytes)| {
         let link = Link::from_gigabits(gigabits);
         measure_shares(&mut Fixture::start(0, [8, 4], block_bytes, link), link, 1)[0]
     });
-    assert!(control >= MIN_PREFIX_SHARE, "{control:.2}");
-    assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefixes are {share:.2} of what the link carries");
+    assert!(control.min(share) >= MIN_PREFIX_SHARE, "{control:.2}, {share:.2}");
 }
 
-/// A process whose share of the link falls during a call has too much in flight at its deadline.
+/// A process whose share of the link fell during a call would have too much in flight at its deadline.
 #[test]
-#[should_panic(expected = "known issue")]
 fn four_processes_on_one_link_keep_their_prefixes_in_every_round() {
     let link = Link::from_gigabits(4.0);
     let measure_seed = |seed| measure_shares(&mut Fixture::start(seed, [8, 4], 4 * MIB, link), link, 12);
     let mut shares = Vec::from_iter((0..8).flat_map(measure_seed));
     shares.sort_by(f64::total_cmp);
-    assert!(shares[shares.len() / 4] >= MIN_PREFIX_SHARE, "{shares:.2?}");
-    assert!(shares[0] >= MIN_PREFIX_SHARE, "known issue: the shares are {shares:.2?}");
+    assert!(shares[0] >= MIN_PREFIX_SHARE, "{shares:.2?}");
 }
 
 /// Another host makes the nodes look fast, so the client tests a limit that is its own link's with a ping of 4 MiB.

@@ -136,3 +136,48 @@ impl LinkPeers {
         session.unused_bytes = session.unused_bytes.clamp(0.0, uncounted_bytes);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: f64 = 1e9;
+    const WINDOW_BYTES: usize = 20_000_000;
+    const STEP_COUNT: u32 = 1000;
+
+    /// Returns the share of the link that a client takes whenever its lead allows, beside a peer with `peer_share`.
+    fn measure_share(peer_share: f64) -> f64 {
+        let step_bytes = RATE * EXCHANGE_INTERVAL.as_secs_f64();
+        let (mut client, mut peer) =
+            (LinkPeers::default(), Progress { in_flight_bytes: WINDOW_BYTES as u64, ..Progress::default() });
+        for step in 0..STEP_COUNT {
+            peer.delivered_bytes += (peer_share * step_bytes) as u64;
+            peer.position = peer.delivered_bytes;
+            client.record_peers(&[(1, peer)].into(), (0, RATE), Timestamp::ZERO + EXCHANGE_INTERVAL * step);
+            if client.compute_charge(RATE) < WINDOW_BYTES as f64 {
+                client.record_block(((1.0 - peer_share) * step_bytes) as usize);
+            }
+        }
+        client.delivered_bytes as f64 / (step_bytes * f64::from(STEP_COUNT))
+    }
+
+    #[test]
+    fn client_keeps_to_the_rate_of_its_peer_unless_half_of_the_link_is_then_idle() {
+        for (peer_share, expected_share) in [(0.4, 0.4), (0.3, 0.3), (0.1, 0.4), (0.0, 0.5)] {
+            let share = measure_share(peer_share);
+            assert!((share - expected_share).abs() < 0.03, "{share:.2} beside {peer_share}");
+        }
+    }
+
+    #[test]
+    fn lead_starts_at_zero_and_delays_only_calls_that_may_be_cut() {
+        let (mut client, peer) =
+            (LinkPeers::default(), Progress { position: 1 << 40, ..Progress::default() });
+        client.record_block(1000);
+        client.record_peers(&[(1, peer)].into(), (0, RATE), Timestamp::ZERO);
+        client.record_block(10);
+        assert_eq!([RATE / 5.0, RATE / 3.0].map(|rate| client.compute_charge(rate)), [0.0, 10.0]);
+        client.record_peers(&BTreeMap::new(), (0, RATE), Timestamp::ZERO);
+        assert_eq!(client.compute_charge(RATE), 0.0);
+    }
+}

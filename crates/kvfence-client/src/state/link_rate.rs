@@ -31,6 +31,8 @@ struct Round {
 
 pub(super) struct LinkRate {
     bytes_per_second: f64,
+    /// Whether a round has ended. Until then, the rate is assumed.
+    is_measured: bool,
     /// The highest rate of a single block.
     stream_bytes_per_second: Option<f64>,
     /// The shortest one since the window was last empty, which has none of the window's own queue.
@@ -43,6 +45,7 @@ impl Default for LinkRate {
     fn default() -> Self {
         Self {
             bytes_per_second: INITIAL_BYTES_PER_SECOND,
+            is_measured: false,
             stream_bytes_per_second: None,
             round_trip: Duration::ZERO,
             is_round_trip_outdated: true,
@@ -64,9 +67,11 @@ impl LinkRate {
         self.round_trip
     }
 
-    /// Returns how many nodes must transfer at once to reach the rate, or 0 before the first block.
+    /// Returns how many nodes must transfer at once to reach the rate, or 0 while it is assumed.
     pub(super) fn count_needed_streams(&self) -> f64 {
-        self.stream_bytes_per_second.map_or(0.0, |rate| (self.bytes_per_second / rate).max(1.0))
+        self.stream_bytes_per_second
+            .filter(|_| self.is_measured)
+            .map_or(0.0, |rate| (self.bytes_per_second / rate).max(1.0))
     }
 
     /// Records the time that a block without payload would be in flight.
@@ -116,6 +121,7 @@ impl LinkRate {
             let (previous_time, previous_bytes) = round.previous.unwrap_or_default();
             let min_rate = compute_rate(previous_bytes + round.delivered_bytes, previous_time + time);
             self.bytes_per_second = self.bytes_per_second.max(min_rate);
+            self.is_measured = true;
             let previous = (time, round.delivered_bytes);
             self.start_round(byte_count, Some(previous), node_delay, now);
         }
