@@ -1,0 +1,48 @@
+# Equal progress for the shards on one link
+
+## Problem
+
+With tensor parallelism, 4 or 8 processes each restore a shard of a prompt over one link, and the engine uses the shortest prefix. That was 0.22 to 0.67 of what the link carried
+([the check](link-check.md)). The link divides itself by TCP streams. A process has a stream for each node in its [window](chain-order.md), a faster one has a larger window, and two that meet on a node halve their shares.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Equal bytes in the queue, as in Vegas | The queue is in the nodes' schedulers and sockets, not at the link. A block is larger than a stream's window, so the share follows the number of streams, which is never below one. Equal rates also repair no earlier lag. |
+| Pacing at the link's rate over the number of shards | The client knows neither. With an error of 10%, seven shards take 70% of the eighth one's share. |
+| Lockstep of calls that name the same prompt | Shards have unrelated keys, and SGLang and LMCache pass no whole chain. It would not help separate engines. |
+| One window and one rate for the host | It couples all calls of all processes, also where the link is idle |
+| **Each client counts its lead over the last one as payload in flight** | |
+
+The window and its rate stay as they were. Because the window shrinks towards the deadline, so does the allowed lead, and the shards end within about one block of each other.
+Positions count the bytes of a client and not those of a call, so slot rings and several concurrent prompts need nothing further.
+
+The exchange is a read and a write of a small file, without a mapping (which a truncation would turn into SIGBUS) and without a lock. The shards of an engine on one machine share `/dev/shm` anyway, for NCCL.
+
+## When a client does not wait
+
+- **The last peer waits for something else,** such as a slow node. Waiting would then leave the link idle. A client drops its lead while under half of the link is in use, so such a peer costs the others at most half of it.
+- **Its call will not be cut.** At first every long transfer waited. `overload_ends_prefixes_early_and_the_cluster_recovers`, in which the nodes are the bottleneck, then had a p99 of 340 ms against its limit of 333.
+  Now only a call that needs over half of an equal share waits.
+
+## Results
+
+In the simulation, the shortest prefix over what the link can carry, in six rounds, on a clock that may be off by 4%:
+
+| Shards, block size of each, link | Restores | Stores |
+|---|---|---|
+| 4 x 10 MiB, 25 Gbit/s (0.64 before) | 1.02-1.03 | 1.03 |
+| 8 x 5 MiB, 25 Gbit/s (0.39 before) | 0.99-1.03 | 1.03 |
+| 8 x 5 MiB, 100 Gbit/s | 0.98-1.04 | 1.02-1.04 |
+| 8 x 2 MiB, 6 Gbit/s | 0.89-0.94 | 0.94-0.96 |
+| 4 x 40 MiB, 25 Gbit/s | 0.91 | 0.91 |
+
+It also ended the rounds in which four separate engines lost their prefixes, because no share falls during a call any more.
+
+## A wrong guess
+
+New clients with 10 Mbit/s each kept a fifth of their first call, and the assumed rate of 10 MB/s was blamed. The first window of 500 KB was harmless. But the floor in runs divided that *assumed* rate by the
+*measured* rate of the first block, concluded that 19 nodes were needed to fill the link, and requested 80 blocks. It now waits for a measured rate, and the shares are 0.85 or more.
