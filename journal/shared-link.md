@@ -17,10 +17,13 @@ Only the last was built. The others were rejected by reasoning.
 | One window and one rate for the host | It couples all calls of all processes, also where the link is idle |
 | **Each client counts its lead over the last one as payload in flight** | |
 
-The window and its rate stay as they were. Because the window shrinks towards the deadline, so does the allowed lead, and the shards end within about one block of each other.
+Each client keeps its own window and rate. Because the window shrinks towards the deadline, so does the allowed lead, and the shards end within about one block of each other.
 Positions count the bytes of a client and not those of a call, so slot rings and several concurrent prompts need nothing further.
 
 The exchange is a read and a write of a small file, without a mapping (which a truncation would turn into SIGBUS) and without a lock. The shards of an engine on one machine share `/dev/shm` anyway, for NCCL.
+
+With real processes at a 256th of the size, eight shards first had 0.37 and 0.50. Each had a least window of 256 KiB, and some had measured the link alone. A client with peers now uses at most an equal share
+of the rate, and of that least window. Three runs then gave 0.87 to 0.90 for restores and 0.81 to 0.94 for stores.
 
 ## When a client does not wait
 

@@ -73,6 +73,17 @@ impl LinkPeers {
         position.saturating_sub(last_position) as f64
     }
 
+    /// Returns the number of the peers, plus one.
+    pub(super) fn count_clients(&self) -> f64 {
+        1.0 + self.session.as_ref().map_or(0, |session| session.peer_delivered_bytes.len()) as f64
+    }
+
+    /// Returns `own_rate`, which may have been measured without peers, or an equal share if that is less.
+    pub(super) fn limit_rate(&self, own_rate: f64) -> f64 {
+        let link_rate = self.session.as_ref().map_or(0.0, |session| session.bytes_per_second);
+        own_rate.min(link_rate.max(own_rate) / self.count_clients())
+    }
+
     /// Returns what the lead takes from the window of a call that needs `needed_rate` to end by its deadline.
     pub(super) fn compute_charge(&self, needed_rate: f64) -> f64 {
         let may_be_cut =

@@ -14,7 +14,7 @@ use super::action::{CallId, NodeId};
 use super::link_peers::{LinkPeers, Progress};
 use super::link_rate::{LinkRate, QUEUE_TIME};
 
-/// The least payload in flight.
+/// The least payload in flight, which the clients on a link divide.
 const MIN_WINDOW_BYTES: f64 = (256 << 10) as f64;
 /// The payload in flight takes at most this share of a call's remaining time, so the rate may fall to this share.
 const REMAINING_TIME_SHARE: f64 = 1.0 / 3.0;
@@ -290,15 +290,16 @@ impl Window {
         let (round_trip, block_bytes) = (self.rate.round_trip().as_secs_f64(), transfer.block_bytes as f64);
         // One run more than the rate needs shows whether a further node raises it.
         let run_bytes = demand.run_length as f64 * block_bytes;
-        let run_time = (self.rate.count_needed_streams() + 1.0) * run_bytes / self.rate.bytes_per_second();
+        let rate = self.peers.limit_rate(self.rate.bytes_per_second());
+        let run_time = (self.rate.count_needed_streams() + 1.0) * run_bytes / rate;
         let full_time = run_time.max(self.compute_fill_time());
         let time = full_time.min(REMAINING_TIME_SHARE * remaining_time + round_trip);
         // Blocks that their nodes already have measure no rate, but each grant of them costs a round trip.
         let round_count = (REMAINING_TIME_SHARE * remaining_time / round_trip).max(1.0);
         let skipped_count = (demand.waiting_count as f64 / round_count).min(demand.skipped_count as f64);
-        (self.rate.bytes_per_second() * (time + demand.node_delay.as_secs_f64()))
+        (rate * (time + demand.node_delay.as_secs_f64()))
             .max(skipped_count * block_bytes)
-            .max(MIN_WINDOW_BYTES)
+            .max(MIN_WINDOW_BYTES / self.peers.count_clients())
     }
 }
 
