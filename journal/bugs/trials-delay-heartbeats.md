@@ -1,5 +1,7 @@
 # Link trials cost a very slow node its epoch
 
+[A bound on the link's queue](../link-queue.md) has replaced these changes, whose code is in ed770e7e.
+
 **Found** by repeating the check of block location on the final code. Its scenario `slow_links` limits three nodes to 100 to 400 kB/s behind a deep queue, during a join and a drain.
 A slow node lost its epoch, and so its blocks, in 4 of 6 runs. 67673e6 lost none in 6.
 

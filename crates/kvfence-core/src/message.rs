@@ -122,9 +122,9 @@ pub struct ReserveRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
-    /// Answered by [`Reply::Pong`], also by a fenced node. Its payload is `payload_bytes` zeros, at most
-    /// [`MAX_PING_BYTES`](crate::limits::MAX_PING_BYTES), which wait for no queued get. A node whose
-    /// link has a limit omits them while it sends those of two other connections.
+    /// Answered by [`Reply::Pong`], also by a fenced node. Its payload is up to `payload_bytes` zeros, at most
+    /// [`MAX_PING_BYTES`](crate::limits::MAX_PING_BYTES), which wait for no queued get. A node sends them only
+    /// during a trial of its link's limit.
     Ping { payload_bytes: u32 },
     /// Answered by [`Reply::Ring`], also by a fenced node.
     GetRing,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use kvfence_core::membership::extend_timeout;
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use tokio::sync::watch;
@@ -53,7 +54,11 @@ impl StoreClient {
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
         match &mut self.0 {
             Backend::Embedded(client) => {
-                let request_timeout = client.request_timeout;
+                // No election loses a transaction here, and a new connection would wait in the same queue several times.
+                let request_timeout = match client.idle {
+                    Some(_) => extend_timeout(client.request_timeout),
+                    None => client.request_timeout,
+                };
                 let result = timeout(request_timeout, client.execute(transaction)).await.ok();
                 result
                     .with_context(|| format!("the coordinator did not answer within {request_timeout:?}"))?

@@ -167,9 +167,8 @@ fn four_processes_on_one_link_keep_their_prefixes_in_every_round() {
     assert!(shares[0] >= MIN_PREFIX_SHARE, "{shares:.2?}");
 }
 
-/// Another host makes the nodes look fast, so the client tests a limit that is its own link's with a ping of 4 MiB.
+/// Another host makes the nodes look fast, so the client tests a limit that is its own link's with zeros.
 #[test]
-#[should_panic(expected = "known issue")]
 fn link_trials_leave_a_client_link_of_40_megabits_to_its_restores() {
     let [control, share] = [false, true].map(|has_fast_reader| {
         let link = Link::from_gigabits(0.04);
@@ -184,5 +183,5 @@ fn link_trials_leave_a_client_link_of_40_megabits_to_its_restores() {
         (prefixes.sum::<usize>() / 8 * fixture.block_bytes) as f64 / link.bytes_per_second
     });
     assert!(control >= MIN_PREFIX_SHARE, "{control:.2}");
-    assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefix is {share:.2} of what the link carries");
+    assert!(share >= MIN_PREFIX_SHARE, "the prefix is {share:.2} of what the link carries");
 }

@@ -55,6 +55,40 @@ fn client_returns_to_a_repaired_link_whose_node_has_no_block_in_use() {
     }
 }
 
+/// The link's queue outlasts the stall timeout at times, and each such stall used to multiply the hold time.
+#[test]
+fn clients_return_within_five_seconds_to_a_link_that_carried_100_kilobytes_per_second() {
+    for seed in 0..3 {
+        let settings = Settings { client_count: 0, memory: ByteSize::mib(64), ..Settings::new(9) };
+        let mut cluster = Cluster::start(seed, settings);
+        let (world, host) = (&mut cluster.world, cluster.hosts[0]);
+        let (block_bytes, call_interval) = (32 << 10, Duration::from_millis(300));
+        let workload =
+            Workload { block_bytes, call_interval, prompt_count: 60, prompt_blocks: (24, 24), ..WORKLOAD };
+        let group = world.add_clients(12, workload);
+        world.prefill_prompts(group);
+        world.run_for(3 * SECOND);
+        let mut count_changes = |link, duration| {
+            world.inject_fault(Fault::SetLink(host, link));
+            world.run_for(duration);
+            let counts = world.take_event_counts();
+            ["breakers opened", "breakers closed"].map(|event| {
+                counts.iter().filter(|entry| entry.0.starts_with(event)).map(|entry| *entry.1).sum::<u64>()
+            })
+        };
+        let [opened_count, closed_count] = count_changes(Link::from_gigabits(0.0008), 40 * SECOND);
+        assert!(
+            opened_count - closed_count >= 12,
+            "seed {seed}: {opened_count} opened, {closed_count} closed"
+        );
+        assert_eq!(
+            count_changes(settings.node_link, 5 * SECOND),
+            [0, opened_count - closed_count],
+            "seed {seed}"
+        );
+    }
+}
+
 /// Starts a client without a workload on a new host, and returns the index of its group.
 fn add_idle_client(world: &mut World) -> usize {
     let group = world.add_clients(1, WORKLOAD);

@@ -38,6 +38,6 @@ pub use purge_history::{CompletionAges, MAX_RETAINED_PURGE_COUNT, PurgeHistory};
 pub use records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
 pub use restart_keys::{ClaimError, Release};
 pub use ring_cache::read_rings;
-pub use timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, MIN_MEMBER_TIMEOUT, Timing};
+pub use timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, MIN_MEMBER_TIMEOUT, Timing, extend_timeout};
 
 pub use crate::lease::subtract_drift_margin;

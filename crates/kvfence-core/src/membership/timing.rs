@@ -10,6 +10,11 @@ pub const MAX_MEMBER_TIMEOUT: Duration = Duration::from_secs(6);
 /// The default of [`Timing::outage_limit`], and the least that a new generation assumes of nodes that it does not list.
 pub const DEFAULT_OUTAGE_LIMIT: Duration = Duration::from_secs(300);
 
+/// Returns the longest wait for a slow transaction. Two of this length fit into one lease.
+pub fn extend_timeout(request_timeout: Duration) -> Duration {
+    request_timeout * 5 / 2
+}
+
 /// The two configured durations. All others derive from them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {

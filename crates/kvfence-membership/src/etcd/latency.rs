@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use kvfence_core::membership::extend_timeout;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tonic::Status;
@@ -31,8 +32,7 @@ impl AdaptiveTimeout {
         let (request_timeout, slow_until, started_at) =
             (self.request_timeout, self.slow_until.clone(), Instant::now());
         let mut task = tokio::spawn(async move {
-            // Two transactions of this length fit into one lease.
-            let result = timeout(request_timeout * 5 / 2, call).await.ok()?;
+            let result = timeout(extend_timeout(request_timeout), call).await.ok()?;
             if result.is_ok() && started_at.elapsed() > request_timeout * 3 / 4 {
                 slow_until.send_replace(Instant::now() + request_timeout * EXTENSION_INTERVAL_FACTOR);
             }

@@ -14,6 +14,7 @@ mod connections;
 mod dispatch;
 mod flow;
 mod link_monitor;
+mod link_queue;
 mod path;
 mod shares;
 mod state;

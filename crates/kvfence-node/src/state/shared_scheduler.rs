@@ -67,6 +67,7 @@ impl SharedScheduler {
         if scheduler.get_link_limit() != self.get_link_limit() {
             self.link_limit.store(scheduler.get_link_limit().unwrap_or(NO_LIMIT), Ordering::Release);
             granted_wakers.extend(wakers.iter().flatten().cloned());
+            tracing::info!(bytes_per_second = scheduler.get_link_limit(), "the link's limit changed");
         }
         // Waking another thread is a system call.
         drop(state);

@@ -110,6 +110,38 @@ fn the_estimate_follows_a_link_that_changes_a_hundredfold() {
     }
 }
 
+/// Heartbeats wait in the same queue. The first gets enter it before any acknowledgement can show the link's rate.
+#[test]
+fn payload_of_all_connections_waits_under_a_third_of_a_second_for_a_very_slow_link() {
+    for (host_count, link_rate) in [(1, 100e3), (12, 100e3), (HOST_COUNT, 400e3)] {
+        let mut model = Model::new(host_count, 2, link_rate, 16 << 10);
+        let offer = |model: &mut Model| {
+            model.offer_load("acme", 0..host_count * CONNECTIONS_PER_HOST, 5.0 * link_rate)
+        };
+        model.run(3.0, offer);
+        model.run(20.0, offer);
+        let queue_ms = compute_percentile_ms(model.queue_delays.iter().copied(), 100);
+        let busy_share = model.busy_time.as_secs_f64() / 20.0;
+        assert!(
+            queue_ms <= 333.0 && busy_share >= 0.75,
+            "{host_count} hosts: {queue_ms} ms, busy {busy_share}"
+        );
+    }
+}
+
+#[test]
+fn old_payload_of_a_dead_host_costs_the_next_get_one_round_trip() {
+    let latencies = [false, true].map(|has_dead_host| {
+        let mut model = create_model(8);
+        model.host_rates.extend(has_dead_host.then_some((0, 0.0)));
+        model.submit_get("acme", 0);
+        model.run(2.0, |_| ());
+        model.submit_get("acme", CONNECTIONS_PER_HOST);
+        compute_p99_ms(&model.run(2.0, |_| ()))
+    });
+    assert!(latencies[1] <= latencies[0] + 1.5, "{latencies:?}");
+}
+
 #[test]
 fn the_window_follows_a_round_trip_that_changes() {
     let mut model = create_model(8);

@@ -98,9 +98,10 @@ impl CircuitBreaker {
         self.cause.or(self.has_slow_link.then_some(Cause::SlowLink))
     }
 
-    /// Keeps the breaker open until [`Self::handle_link_recovery`].
+    /// Keeps the breaker open until [`Self::handle_link_recovery`]. The link explains the earlier stalls and those until
+    /// then, and only payload ends it, so they leave no hold time.
     pub(in crate::state) fn handle_slow_link(&mut self) {
-        self.has_slow_link = true;
+        (self.has_slow_link, self.hold_time, self.closed_at) = (true, MIN_HOLD_TIME, None);
     }
 
     /// The node must then pass its pings, because a long delay also makes a link look slow for a while.
@@ -202,7 +203,8 @@ impl CircuitBreaker {
             None if !has_passed && is_sustained => self.open(Cause::Degraded(verdict), now),
             None => {}
             Some(_) if has_passed && may_close && elapsed >= self.hold_time => {
-                (self.cause, self.contradictions, self.closed_at) = (None, None, Some(now));
+                (self.cause, self.contradictions) = (None, None);
+                self.closed_at = if self.has_slow_link { self.closed_at } else { Some(now) };
             }
             Some(_) => self.cause = Some(Cause::Degraded(verdict)),
         }
@@ -224,7 +226,7 @@ impl CircuitBreaker {
 
     fn open(&mut self, cause: Cause, now: Timestamp) {
         self.contradictions = None;
-        if self.cause.replace(cause).is_none() {
+        if self.cause.replace(cause).is_none() && !self.has_slow_link {
             let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);
             self.hold_time =
                 if is_repeated { (self.hold_time * 4).min(MAX_HOLD_TIME) } else { MIN_HOLD_TIME };
@@ -334,6 +336,22 @@ mod tests {
         }
         breaker.handle_unreachable(Reason::NodeStalled, now, now);
         assert!(answer_until_change(&mut breaker, Verdict::Passed) < now + 3 * MIN_HOLD_TIME);
+    }
+
+    #[test]
+    fn stalls_behind_a_slow_link_leave_no_hold_time() {
+        let (mut breaker, mut now) = (CircuitBreaker::default(), Timestamp::ZERO);
+        for index in 0..8 {
+            if index == 3 {
+                breaker.handle_slow_link();
+            }
+            breaker.handle_unreachable(Reason::NodeStalled, now, now);
+            while breaker.cause.is_some() {
+                now = answer_ping(&mut breaker, Verdict::Passed, true);
+            }
+        }
+        breaker.handle_link_recovery(now);
+        assert!(answer_until_change(&mut breaker, Verdict::Passed) < now + 4 * MIN_HOLD_TIME);
     }
 
     #[test]

@@ -28,7 +28,7 @@ const VERY_SLOW_LINK_FACTOR: f64 = 4.0;
 /// The time between two checks starts with this after each change of a verdict, and doubles.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// It grows up to this for each member. Clients grow with the members, and one client's trial serves them all.
-const MAX_CHECK_INTERVAL_PER_MEMBER: Duration = Duration::from_secs(2);
+const MAX_CHECK_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(in crate::state) struct Links {

@@ -15,7 +15,7 @@ use super::types::{ConnectionId, TransferId};
 /// A saturated thread sheds writes while its queued payload needs longer than this.
 const MAX_THREAD_BACKLOG: Duration = Duration::from_millis(50);
 
-/// While the link has a limit, all clients test it at once. This many suffice, also if one has a slow link itself.
+/// While the link has a limit, all clients test it at once. This many hosts suffice, also if one has a slow link itself.
 const MAX_TRIAL_COUNT: usize = 2;
 
 /// Moves that need up to this fraction of the link take what gets leave. They have few gets outstanding, so they cannot
@@ -173,19 +173,18 @@ impl Scheduler {
             (fraction > MAX_BACKGROUND_MOVE_FRACTION).then(|| fraction.midpoint(1.0).min(MAX_MOVE_FRACTION));
     }
 
-    /// Whether a whole ping would fill the link for longer than a heartbeat's timeout.
-    pub fn is_link_very_slow(&self) -> bool {
-        self.monitor.is_very_slow()
-    }
-
-    /// Returns whether a ping on `connection` gets its payload, because that may show more than those of others have.
-    pub fn try_start_trial(&mut self, connection: ConnectionId, now: Timestamp) -> bool {
+    /// Returns when the zeros of a ping on `connection` end; `None` if they would show nothing new about the limit.
+    pub fn join_trial(&mut self, connection: ConnectionId, now: Timestamp) -> Option<Timestamp> {
+        self.monitor.limit()?;
         let share = self.shares.find(&None);
         let has_ping = |&&other: &&ConnectionId| {
             other != connection && self.flows[other].queues.iter().any(|queue| Some(queue.share) == share)
         };
-        let has_enough = self.backlogged.iter().filter(has_ping).count() >= MAX_TRIAL_COUNT;
-        self.monitor.limit().is_none() || !has_enough && self.monitor.try_start_trial(now)
+        let hosts = Vec::from_iter(
+            self.backlogged.iter().filter(has_ping).map(|&other| self.flows[other].host_index),
+        );
+        let has_enough = hosts.len() >= MAX_TRIAL_COUNT || hosts.contains(&self.flows[connection].host_index);
+        (!has_enough).then(|| self.monitor.join_trial(now)).filter(|&ends_at| now < ends_at)
     }
 
     /// Whether the thread of `connection` should spend its time on reads alone. A full link sheds

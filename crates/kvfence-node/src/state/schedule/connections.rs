@@ -7,8 +7,9 @@ use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
 use slab::Slab;
 
-use super::flow::{Flow, FlowState};
+use super::flow::{Flow, FlowState, SentGrant};
 use super::link_monitor::{Acknowledgement, LinkMonitor};
+use super::link_queue::LinkQueue;
 use super::path::Path;
 use super::shares::Shares;
 use super::state::{Host, Scheduler};
@@ -36,6 +37,7 @@ impl Scheduler {
         Self {
             configured_link_rate: link_bytes_per_second,
             link: Path::new(MIN_LINK_HOST_COUNT, TARGET_DELAY),
+            link_queue: LinkQueue::default(),
             monitor: LinkMonitor::default(),
             move_bytes: 0,
             uploads: Uploads::default(),
@@ -76,7 +78,9 @@ impl Scheduler {
             queue.transfers.iter().for_each(|_| self.shares.remove_transfer(queue.share));
         }
         flow.state = FlowState::Inactive;
-        flow.acknowledge(0);
+        if let (_, Some(SentGrant { position: Some(position), granted_at, .. })) = flow.acknowledge(0) {
+            self.link_queue.record_wait(position, granted_at, now);
+        }
         self.update_flow(connection, now);
         self.release_thread(connection);
         self.granted.retain(|&other| other != connection);
@@ -107,7 +111,7 @@ impl Scheduler {
         let FlowState::Sending(grant) = flow.state else { panic!("the connection has not taken a grant") };
         flow.state = FlowState::Inactive;
         let unused_bytes = grant.byte_count - result.sent_bytes;
-        flow.shorten_last_grant(unused_bytes);
+        flow.shorten_last_grant(unused_bytes, &mut self.link_queue);
         self.shares.refund(flow.charged_share.expect("a grant is charged"), unused_bytes);
         flow.resize_transfer(grant.transfer, result.remaining_bytes, &mut self.shares);
         flow.open_transfer = result.is_block_open.then_some(grant.transfer);
@@ -137,6 +141,11 @@ impl Scheduler {
         self.threads[thread_index].running == Some(connection)
     }
 
+    /// Whether to finish the connection's grant before its end, because the link's queue has become full since its issue.
+    pub fn should_end_grant(&self, connection: ConnectionId, now: Timestamp) -> bool {
+        self.get_link_grant_bytes(&self.flows[connection], now).is_none()
+    }
+
     /// Shortens a transfer to `remaining_bytes`, which is 0 unless one of its blocks is open.
     pub fn cancel(&mut self, connection: ConnectionId, id: TransferId, remaining_bytes: u64, now: Timestamp) {
         self.change_queues(connection, now, |flow, shares| flow.resize_transfer(id, remaining_bytes, shares));
@@ -161,6 +170,18 @@ impl Scheduler {
             self.monitor.record_acknowledgement(acknowledgement, episode, now);
         }
         let lateness = flow.report_at.map_or(Duration::ZERO, |time| now.duration_since(time));
+        if let Some(SentGrant { position: Some(position), byte_count, granted_at, .. }) = last_grant {
+            let acknowledged_at = flow.report_at.map_or(now, |time| time.min(now));
+            self.link_queue.record_acknowledgement(
+                delivered_bytes,
+                (position, byte_count),
+                granted_at,
+                acknowledged_at,
+            );
+        }
+        if delivery.is_blocked {
+            flow.clear_positions();
+        }
         let is_late = lateness > MAX_REPORT_LATENESS;
         let granted_at = last_grant.map(|grant| grant.granted_at).filter(|_| !is_late);
         if delivered_bytes > 0 {

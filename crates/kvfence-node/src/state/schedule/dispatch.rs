@@ -90,6 +90,7 @@ impl Scheduler {
             && queue.byte_count < SMALL_TRANSFER_BYTES
             && !self.link.is_window_full_without(self.count_background_bytes(), now)
             && self.get_open_window(flow.host_index, now).is_some()
+            && self.get_link_grant_bytes(flow, now).is_some()
         {
             let transfer = queue.transfers[0].id;
             self.mark_inactive(connection);
@@ -171,9 +172,12 @@ impl Scheduler {
         let may_send = |candidate: &&Candidate| !is_leading || self.hosts[candidate.host_index].is_same_host;
         for &Candidate { transfer, connection, host_index, .. } in candidates.iter().filter(may_send) {
             if full_host_index != Some(host_index) && self.get_open_window(host_index, now).is_some() {
-                return Some(Choice { virtual_bytes, transfer, connection });
+                if self.get_link_grant_bytes(&self.flows[connection], now).is_some() {
+                    return Some(Choice { virtual_bytes, transfer, connection });
+                }
+            } else {
+                full_host_index = Some(host_index);
             }
-            full_host_index = Some(host_index);
         }
         None
     }
@@ -187,12 +191,32 @@ impl Scheduler {
         (!host.is_window_full(now)).then(|| link_window.min(host.get_window_bytes(now)))
     }
 
+    /// Returns the largest grant that the link's queue allows for `flow`, or `None` if it must wait.
+    pub(super) fn get_link_grant_bytes(&self, flow: &Flow, now: Timestamp) -> Option<u64> {
+        // A receiver acknowledges this much at once.
+        let probe_bytes = 2 * flow.segment_bytes;
+        if self.hosts[flow.host_index].is_same_host {
+            Some(u64::MAX)
+        } else if let Some(window_bytes) = self.link_queue.get_open_window(now) {
+            Some(probe_bytes.max(window_bytes / GRANTS_PER_WINDOW))
+        } else {
+            (flow.in_flight_bytes() == 0 && self.link_queue.may_probe(now)).then_some(probe_bytes)
+        }
+    }
+
     /// Returns the grant's size.
     fn issue_grant(&mut self, connection: ConnectionId, transfer: TransferId, now: Timestamp) -> u64 {
         let host_index = self.flows[connection].host_index;
         let window_bytes = self.get_open_window(host_index, now).unwrap_or(0);
         let grant_bytes = (window_bytes / GRANTS_PER_WINDOW).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES);
-        let (share, byte_count) = self.flows[connection].issue_grant(transfer, grant_bytes, now);
+        let max_bytes =
+            self.get_link_grant_bytes(&self.flows[connection], now).expect("the connection may send");
+        let flow = &mut self.flows[connection];
+        let (share, byte_count) = flow.issue_grant(transfer, grant_bytes.min(max_bytes), now);
+        // Nothing waits for the acknowledgement of a single segment.
+        if byte_count > flow.segment_bytes && !self.hosts[host_index].is_same_host {
+            flow.set_last_position(self.link_queue.record_grant(connection, byte_count, now));
+        }
         self.shares.charge(share, byte_count, grant_bytes);
         self.update_flow(connection, now);
         self.update_paths(host_index, |path| path.record_grant(now));

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use kvfence_core::time::Timestamp;
 
+use super::link_queue::{LinkQueue, QueuePosition};
 use super::shares::{ShareId, Shares};
 use super::thread::Candidate;
 use super::types::{ConnectionId, Route, SendGrant, TransferId};
@@ -19,8 +20,10 @@ pub(super) struct Transfer {
 /// The unacknowledged part of a grant.
 #[derive(Clone, Copy)]
 pub(super) struct SentGrant {
-    byte_count: u64,
+    pub(super) byte_count: u64,
     pub(super) granted_at: Timestamp,
+    /// `None` if its acknowledgement shows nothing about the link's queue.
+    pub(super) position: Option<QueuePosition>,
     /// That of its transfer.
     pub(super) requested_at: Option<Timestamp>,
 }
@@ -67,7 +70,7 @@ pub(super) struct Flow {
     pub(super) report_at: Option<Timestamp>,
     /// Whether the scheduler's list of flows with a backlog has this one.
     pub(super) is_listed: bool,
-    segment_bytes: u64,
+    pub(super) segment_bytes: u64,
     grants: VecDeque<SentGrant>,
     in_flight_bytes: u64,
 }
@@ -153,8 +156,22 @@ impl Flow {
             self.progress_at = now;
         }
         self.in_flight_bytes += byte_count;
-        self.grants.push_back(SentGrant { byte_count, granted_at: now, requested_at: *requested_at });
+        self.grants.push_back(SentGrant {
+            byte_count,
+            granted_at: now,
+            position: None,
+            requested_at: *requested_at,
+        });
         (queue.share, byte_count)
+    }
+
+    pub(super) fn set_last_position(&mut self, position: QueuePosition) {
+        self.grants.back_mut().expect("a grant was issued").position = Some(position);
+    }
+
+    /// Records that the payload in flight waits for its reader, so that its latency is not the link's.
+    pub(super) fn clear_positions(&mut self) {
+        self.grants.iter_mut().for_each(|grant| grant.position = None);
     }
 
     /// Begins to send under `grant`. Its latency counts from now, because the wait for the thread is no queue of a path.
@@ -166,9 +183,14 @@ impl Flow {
     }
 
     /// Takes back the `byte_count` bytes that the last grant did not use.
-    pub(super) fn shorten_last_grant(&mut self, byte_count: u64) {
-        let Some(SentGrant { byte_count: grant_bytes, .. }) = self.grants.back_mut() else { return };
+    pub(super) fn shorten_last_grant(&mut self, byte_count: u64, link_queue: &mut LinkQueue) {
+        let Some(SentGrant { byte_count: grant_bytes, position, .. }) = self.grants.back_mut() else {
+            return;
+        };
         let byte_count = byte_count.min(*grant_bytes);
+        if let Some(position) = position {
+            link_queue.shorten_grant(position, byte_count);
+        }
         *grant_bytes -= byte_count;
         self.in_flight_bytes -= byte_count;
         if *grant_bytes == 0 {
@@ -176,14 +198,15 @@ impl Flow {
         }
     }
 
-    /// Returns the newly delivered bytes, and the last grant of which some were acknowledged.
+    /// Returns the newly delivered bytes, and the rest of the last grant of which some were acknowledged.
     pub(super) fn acknowledge(&mut self, unacknowledged_bytes: u64) -> (u64, Option<SentGrant>) {
         let previous_bytes = self.in_flight_bytes;
         let untaken_bytes = if let FlowState::Granted(grant) = self.state { grant.byte_count } else { 0 };
-        let last_grant = self.release(unacknowledged_bytes + untaken_bytes);
+        let mut last_grant = self.release(unacknowledged_bytes + untaken_bytes);
         // A receiver may delay the acknowledgement of a single segment by 40 ms.
         if unacknowledged_bytes <= self.segment_bytes {
             self.release(untaken_bytes);
+            last_grant.iter_mut().for_each(|grant| grant.byte_count = 0);
         }
         (previous_bytes - self.in_flight_bytes, last_grant)
     }

@@ -10,7 +10,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfence_core::limits::MAX_PING_BYTES;
 use kvfence_core::time::Timestamp;
 
 /// The sending time of one measurement.
@@ -35,12 +34,10 @@ const BURST_TIME: Duration = Duration::from_millis(2);
 const MAX_BURST_BYTES: u64 = 1 << 20;
 /// The episodes of the recent rate. They are few, so that it follows a change of all links before any node has a limit.
 const RECENT_EPISODE_COUNT: usize = 16;
-/// The trials that arrive within this time form one round.
-const TRIAL_ROUND_DURATION: Duration = Duration::from_millis(100);
-/// A repaired link waits at most this long for the next round.
-const MAX_TRIAL_ROUND_INTERVAL: Duration = Duration::from_secs(10);
-/// Below this many bytes per second, one ping takes longer than a heartbeat's timeout of 1 s.
-const VERY_SLOW_LIMIT: u64 = MAX_PING_BYTES as u64;
+/// The zeros of all trials end this long after the first one. That holds a [`PERIOD`] behind the one with a shaper's burst.
+const TRIAL_DURATION: Duration = Duration::from_millis(500);
+/// The next trial begins no earlier, so that clients together leave most of the link to gets and moves.
+const TRIAL_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// The payload for one host from its first grant until it has no backlog, or for one [`PERIOD`].
 #[derive(Clone, Copy)]
@@ -72,6 +69,7 @@ pub(super) struct Acknowledgement {
 #[derive(Default)]
 struct Period {
     sending_time: Duration,
+    idle_time: Duration,
     byte_count: u64,
     get_bytes: u64,
     /// The sum of the ages of `get_bytes`.
@@ -100,7 +98,8 @@ pub(super) struct LinkMonitor {
     /// The rate and the gets' bytes of the last episodes, newest first.
     recent_episodes: VecDeque<(f64, u64)>,
     limit: Option<u64>,
-    trial_round_started_at: Option<Timestamp>,
+    /// The start of the last trial of this limit.
+    trial_started_at: Option<Timestamp>,
 }
 
 impl LinkMonitor {
@@ -109,19 +108,10 @@ impl LinkMonitor {
         self.limit
     }
 
-    pub(super) fn is_very_slow(&self) -> bool {
-        self.limit.is_some_and(|limit| limit < VERY_SLOW_LIMIT)
-    }
-
-    /// Returns whether a trial may start. Each client tests a slow link, and on a very slow one they would together
-    /// keep a queue in front of the node's heartbeats. So rounds are as far apart as a whole ping takes there.
-    pub(super) fn try_start_trial(&mut self, now: Timestamp) -> bool {
-        let Some(limit) = self.limit.filter(|_| self.is_very_slow()) else { return true };
-        let interval = Duration::from_secs_f64(MAX_PING_BYTES as f64 / limit.max(1) as f64);
-        let interval = interval.min(MAX_TRIAL_ROUND_INTERVAL);
-        let started_at = self.trial_round_started_at.filter(|&time| now < time + interval).unwrap_or(now);
-        self.trial_round_started_at = Some(started_at);
-        now < started_at + TRIAL_ROUND_DURATION
+    /// Returns the end of the running trial, which this call may start. That time has passed if it is too early for one.
+    pub(super) fn join_trial(&mut self, now: Timestamp) -> Timestamp {
+        self.trial_started_at.take_if(|time| now >= *time + TRIAL_INTERVAL);
+        *self.trial_started_at.get_or_insert(now) + TRIAL_DURATION
     }
 
     /// Returns the recent rate in bytes per second, or 0 before the first get.
@@ -138,6 +128,10 @@ impl LinkMonitor {
 
     /// Records that a connection has begun or ceased to send.
     pub(super) fn count_sender(&mut self, is_sending: bool, now: Timestamp) {
+        // Otherwise a period could end within the burst after this idle time, and the next one would count the rest.
+        if self.sender_count == 0 && self.limit.is_some() && now >= self.updated_at + PERIOD {
+            self.period = Period::default();
+        }
         self.advance_time(now);
         self.sender_count = if is_sending { self.sender_count + 1 } else { self.sender_count - 1 };
     }
@@ -146,6 +140,8 @@ impl LinkMonitor {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
         if self.sender_count > 0 {
             self.period.sending_time += elapsed;
+        } else {
+            self.period.idle_time += elapsed;
         }
     }
 
@@ -190,7 +186,7 @@ impl LinkMonitor {
     /// Raises or removes the limit if the link has carried `rate`.
     fn check_limit(&mut self, rate: f64) {
         if let Some(limit) = self.limit.filter(|&limit| rate > limit as f64 * RAISE_FACTOR) {
-            self.limit = (rate < limit as f64 * REPAIR_FACTOR).then_some(rate as u64);
+            self.set_limit((rate < limit as f64 * REPAIR_FACTOR).then_some(rate as u64));
             self.late_rates.clear();
         }
     }
@@ -198,7 +194,8 @@ impl LinkMonitor {
     fn finish_period(&mut self) {
         let period = std::mem::take(&mut self.period);
         let mean_rate = period.byte_count as f64 / period.sending_time.as_secs_f64();
-        self.check_limit(mean_rate);
+        // A traffic shaper saves its burst while the link is idle.
+        self.check_limit(period.byte_count as f64 / (period.sending_time + period.idle_time).as_secs_f64());
         match period.is_late() {
             Some(true) => self.late_rates.push_front(mean_rate.max(period.peak_rate)),
             Some(false) => self.late_rates.clear(),
@@ -209,8 +206,13 @@ impl LinkMonitor {
         if self.late_rates.len() == LATE_PERIOD_COUNT
             && self.limit.is_none_or(|limit| rate * LOWER_FACTOR < limit as f64)
         {
-            self.limit = Some(rate as u64);
+            self.set_limit(Some(rate as u64));
         }
+    }
+
+    /// Clients open their breakers unless a trial refutes the new limit at once.
+    fn set_limit(&mut self, limit: Option<u64>) {
+        (self.limit, self.trial_started_at) = (limit, None);
     }
 }
 
@@ -235,17 +237,42 @@ mod tests {
         assert!((LINK_RATE / 2..=LINK_RATE).contains(&monitor.compute_recent_rate()));
     }
 
+    /// Each trial gets a burst of 256 KiB and then `rate`. Returns the limit after ten of them.
+    fn run_trials(rate: u64) -> Option<u64> {
+        let (mut monitor, step) =
+            (LinkMonitor { limit: Some(100_000), ..LinkMonitor::default() }, PERIOD / 20);
+        for trial_index in 0..10 {
+            let mut now = Timestamp::ZERO + (trial_index + 1) * 2 * TRIAL_INTERVAL;
+            let (ends_at, mut episode, mut burst_bytes) =
+                (monitor.join_trial(now), Episode::new(now), 256 << 10);
+            monitor.count_sender(true, now);
+            while now < ends_at {
+                now += step;
+                let byte_count = rate / 100 + std::mem::take(&mut burst_bytes);
+                monitor.record_acknowledgement(
+                    Acknowledgement { byte_count, latency: step, age: None },
+                    &mut episode,
+                    now,
+                );
+            }
+            monitor.count_sender(false, now);
+        }
+        monitor.limit()
+    }
+
     #[test]
-    fn trials_leave_a_very_slow_link_idle_for_longer_than_a_lease_and_never_wait_on_a_fast_one() {
-        let list_trial_times = |limit| {
-            let mut monitor = LinkMonitor { limit, ..LinkMonitor::default() };
-            let mut may_start =
-                |millis| monitor.try_start_trial(Timestamp::ZERO + Duration::from_millis(millis));
-            Vec::from_iter((0..12_000).step_by(50).filter(|&millis| may_start(millis)))
-        };
-        assert_eq!(list_trial_times(Some(100_000)), [0, 50, 10_000, 10_050]);
-        assert_eq!(list_trial_times(Some(LINK_RATE)).len(), 240);
-        assert_eq!(list_trial_times(None).len(), 240);
+    fn trial_measures_the_rate_behind_the_burst() {
+        assert_eq!([100_000, 300_000, 900_000].map(run_trials), [Some(100_000), Some(300_000), None]);
+    }
+
+    #[test]
+    fn trials_take_a_third_of_the_time_unless_the_limit_is_new() {
+        let mut monitor = LinkMonitor::default();
+        let times = (0..30).map(|index| Timestamp::ZERO + index * Duration::from_millis(100));
+        assert_eq!(times.clone().filter(|&now| now < monitor.join_trial(now)).count(), 10);
+        let now = times.max().unwrap();
+        monitor.set_limit(Some(LINK_RATE));
+        assert_eq!(monitor.join_trial(now), now + TRIAL_DURATION);
     }
 
     #[test]

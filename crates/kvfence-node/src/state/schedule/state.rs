@@ -10,6 +10,7 @@ use slab::Slab;
 
 use super::flow::Flow;
 use super::link_monitor::{Episode, LinkMonitor};
+use super::link_queue::LinkQueue;
 use super::path::Path;
 use super::shares::{ShareId, Shares};
 use super::thread::Thread;
@@ -46,6 +47,7 @@ impl IndexMut<ConnectionId> for Slab<Flow> {
 pub struct Scheduler {
     pub(super) configured_link_rate: Option<f64>,
     pub(super) link: Path,
+    pub(super) link_queue: LinkQueue,
     pub(super) monitor: LinkMonitor,
     /// The bytes of moves in the link's window.
     pub(super) move_bytes: u64,
@@ -95,6 +97,9 @@ impl Scheduler {
         }
         if was_sending != is_sending {
             self.monitor.count_sender(is_sending, now);
+        }
+        if !is_sending {
+            self.link_queue.end_probe(connection);
         }
         let host = &mut self.hosts[host_index];
         if is_sending {

@@ -67,7 +67,8 @@ impl Thread {
             samples: [f64::INFINITY; SAMPLE_COUNT],
         });
         let elapsed = now.duration_since(period.interval_start);
-        if elapsed >= INTERVAL {
+        // A grant counts when it begins, so an interval in which grants only resumed shows no rate.
+        if elapsed >= INTERVAL && period.interval_bytes > 0 {
             period.samples.rotate_right(1);
             period.samples[0] = std::mem::take(&mut period.interval_bytes) as f64 / elapsed.as_secs_f64();
             period.interval_start = now;
@@ -86,5 +87,23 @@ impl Thread {
     pub(super) fn get_bytes_per_second(&self) -> Option<f64> {
         let rate = self.busy_period.as_ref()?.samples.into_iter().fold(0.0, f64::max);
         rate.is_finite().then_some(rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grants_that_only_resume_leave_a_positive_rate() {
+        let mut thread = Thread::default();
+        for index in 0..20 {
+            thread.begin_grant(
+                ConnectionId(0),
+                if index < 5 { 1000 } else { 0 },
+                Timestamp::ZERO + index * INTERVAL,
+            );
+        }
+        assert_eq!(thread.get_bytes_per_second(), Some(1000.0 / INTERVAL.as_secs_f64()));
     }
 }

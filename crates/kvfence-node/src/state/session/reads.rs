@@ -13,7 +13,7 @@ use super::open_get::OpenGet;
 use super::transfer::{Transfer, check_read};
 use super::transfer_queue::TransferQueue;
 use crate::state::node::NodeState;
-use crate::state::schedule::{Decision, Demand};
+use crate::state::schedule::{Decision, Demand, Scheduler};
 use crate::state::store::{BlockStore, FoundCopy, ReadStart};
 
 pub(super) struct GetRequest {
@@ -141,9 +141,6 @@ pub(super) fn measure_link(node: &NodeState, now: Timestamp) -> Reply {
     })
 }
 
-/// On a very slow link, a ping's payload ends after this time, which suffices to measure the rate.
-const SHORT_PING_DURATION: Duration = Duration::from_millis(400);
-
 /// Returns the reply if it has no payload.
 pub(super) fn admit_ping(
     node: &NodeState,
@@ -152,17 +149,15 @@ pub(super) fn admit_ping(
     payload_bytes: usize,
     now: Timestamp,
 ) -> Result<Option<Reply>, Rejection> {
-    if !transfers.scheduled().update(now, |scheduler, id, now| scheduler.try_start_trial(id, now)) {
+    let Some(ends_at) = transfers.scheduled().update(now, Scheduler::join_trial) else {
         return Ok(Some(Reply::Pong { grant: node.get_grant(now) }));
-    }
+    };
     let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
     let block_count = usize::from(!transfers.is_full());
     let demand = Demand { tenant: None, block_bytes: payload_bytes as u64, block_count, max_wait, timeout };
     let Decision { block_count: 1, transfer, .. } = transfers.admit(demand, now) else {
         return Err(Rejection::Overloaded);
     };
-    let is_very_slow = transfers.scheduled().update(now, |scheduler, _, _| scheduler.is_link_very_slow());
-    let ends_at = is_very_slow.then(|| now + SHORT_PING_DURATION);
     transfers.insert(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes, ends_at });
     Ok(None)
 }

@@ -313,19 +313,3 @@ fn writer_learns_of_the_last_purge_of_its_namespace_before_the_node_has_applied_
         assert_eq!(last_purge.age, Duration::from_secs(expected_seconds));
     }
 }
-
-#[test]
-fn ping_on_a_slow_link_ends_before_its_payload() {
-    let node = VirtualThread::new().session.node.clone();
-    let mut disk_waits = disk_waits::DiskWaits::new(node.clone(), Waker::noop().clone());
-    let mut ping = transfer::Transfer::Ping {
-        remaining_bytes: 4 * MIB,
-        ends_at: Some(Timestamp::ZERO + Duration::from_millis(5400)),
-    };
-    let mut send_at = |millis| {
-        let (now, mut has_ended) = (Timestamp::ZERO + Duration::from_millis(millis), false);
-        let emit = |reply, _| has_ended = matches!(reply, Reply::Pong { .. });
-        (ping.emit_replies((&node, &mut disk_waits), 1000, now, emit), has_ended)
-    };
-    assert_eq!([5000, 5399, 5400].map(&mut send_at), [(1000, false), (1000, false), (0, true)]);
-}

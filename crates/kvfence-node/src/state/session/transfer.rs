@@ -36,10 +36,10 @@ pub(super) struct Get {
 
 pub(super) enum Transfer {
     Get(Get),
-    /// At `ends_at`, the rest of the payload is omitted.
+    /// It omits the rest of its payload at `ends_at`, or once the link has no limit.
     Ping {
         remaining_bytes: usize,
-        ends_at: Option<Timestamp>,
+        ends_at: Timestamp,
     },
 }
 
@@ -90,7 +90,7 @@ impl Transfer {
             Self::Get(get) => return get.emit_replies((node, disk_waits), max_bytes, now, emit),
             Self::Ping { remaining_bytes, ends_at } => (remaining_bytes, ends_at),
         };
-        if ends_at.is_some_and(|time| now >= time) {
+        if now >= *ends_at || node.scheduler().get_link_limit().is_none() {
             *remaining_bytes = 0;
         }
         let byte_count = max_bytes.min(*remaining_bytes);

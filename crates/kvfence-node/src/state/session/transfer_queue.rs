@@ -39,6 +39,7 @@ pub(super) struct TransferQueue {
     /// Whether the scheduler has had a transfer since the last look for a grant.
     may_have_grant: bool,
     is_block_open: bool,
+    was_write_blocked: bool,
     report_at: Option<Timestamp>,
 }
 
@@ -59,6 +60,7 @@ impl TransferQueue {
             active: None,
             may_have_grant: false,
             is_block_open: false,
+            was_write_blocked: false,
             report_at: None,
         }
     }
@@ -213,7 +215,9 @@ impl TransferQueue {
     }
 
     pub(super) fn finish_write(&mut self, now: Timestamp, read_delivery: impl FnOnce() -> Delivery) -> bool {
-        let is_finished = self.count_unwritten_bytes() == 0;
+        let is_finished = self.count_unwritten_bytes() == 0
+            || std::mem::take(&mut self.was_write_blocked)
+                && self.scheduled.update(now, |scheduler, id, now| scheduler.should_end_grant(id, now));
         let Some(ActiveGrant { grant, sent_bytes }) = self.active.take_if(|_| is_finished) else {
             return false;
         };
@@ -238,7 +242,8 @@ impl TransferQueue {
         true
     }
 
-    pub(super) fn block_write(&self, now: Timestamp) {
+    pub(super) fn block_write(&mut self, now: Timestamp) {
+        self.was_write_blocked = true;
         self.scheduled.update(now, Scheduler::block_connection);
     }
 

@@ -3,6 +3,7 @@
 use kvfence_core::limits::MAX_PING_BYTES;
 
 use super::*;
+use crate::state::schedule::{Delivery, Demand, Route};
 use crate::state::session::MAX_TRANSFER_MEMORY_BYTES;
 
 /// More than the sockets of one connection hold.
@@ -87,11 +88,35 @@ async fn a_block_that_is_removed_or_late_while_queued_is_not_sent() {
     assert_eq!(client.receive().await, Reply::Missing { index: 1 });
 }
 
+/// Sends late gets to another host until the link has a limit. That moves the scheduler's clock an hour ahead, so
+/// that no trial reaches its end.
+fn limit_link(node: &TestNode) {
+    let route =
+        Route { thread_index: 0, host: [10, 0, 0, 1].into(), is_same_host: false, segment_bytes: 1448 };
+    let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
+    let demand =
+        Demand { tenant: Some("acme".into()), block_bytes: 1 << 30, block_count: 1, max_wait, timeout };
+    let (scheduler, start) = (node.node.state().scheduler(), read_clock() + Duration::from_secs(3600));
+    let connection = scheduler.open_connection(route, std::task::Waker::noop().clone());
+    connection.update(start, |scheduler, id, now| {
+        (scheduler.admit(id, &demand, now), scheduler.take_grant(id, now))
+    });
+    for seconds in 1..=3 {
+        let delivery = Delivery { unacknowledged_bytes: (10 - seconds) * 10_000, is_blocked: false };
+        connection.update(start + Duration::from_secs(seconds), |scheduler, id, now| {
+            scheduler.report_delivery(id, delivery, now)
+        });
+    }
+}
+
 #[tokio::test]
-async fn a_ping_gets_its_zeros_and_then_its_pong_also_from_a_fenced_node() {
+async fn a_ping_gets_its_zeros_while_the_link_has_a_limit_and_its_pong_also_from_a_fenced_node() {
     let node = TestNode::start(2 * MIB).await;
     let mut client = node.connect().await;
     node.node.set_lease(None);
+    assert_eq!(client.call(Request::Ping { payload_bytes: 1 }).await, Reply::Pong { grant: None });
+    limit_link(&node);
+    assert!(matches!(client.receive().await, Reply::LinkRate { limit: Some(_), .. }));
     for payload_bytes in [1, 300_000, MAX_PING_BYTES as u32] {
         client.send(&Request::Ping { payload_bytes }, &[]).await;
         let mut bytes = Vec::new();

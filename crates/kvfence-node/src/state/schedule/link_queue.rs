@@ -1,0 +1,136 @@
+//! Bounds the time that the node's payload, over all connections, waits for its link. Heartbeats share that queue.
+//! `journal/link-queue.md` has the reasons.
+//!
+//! The link sends in order. So its queue holds at most the payload that was granted after the newest acknowledged
+//! byte, whatever has become of earlier readers and connections. **While that payload is older than the maximum delay,
+//! or exceeds what the link has carried in that time, the only further grant is one probe of two segments.** If the
+//! old payload waits for its readers instead, the probe's acknowledgement empties the queue.
+
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+use super::types::ConnectionId;
+
+/// The maximum delay, on top of 1.5 round trips. It outlasts one retransmission timeout.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(100);
+/// A longer latency on an empty queue is no round trip, but the transmission of one large packet.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// The window grows by the acknowledged bytes divided by this. A traffic shaper's burst adds that much to the queue.
+const GROWTH_DIVISOR: u64 = 4;
+
+/// Where a grant is in the sequence of all payload on the link.
+#[derive(Clone, Copy)]
+pub(super) struct QueuePosition {
+    pub(super) end_offset: u64,
+    /// The link's delivered bytes at the grant.
+    delivered_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct LinkQueue {
+    granted_offset: u64,
+    /// The end of the newest acknowledged byte.
+    departed_offset: u64,
+    delivered_bytes: u64,
+    /// No queued byte was granted earlier.
+    oldest_granted_at: Timestamp,
+    /// `None` until payload has exceeded the maximum delay.
+    window_bytes: Option<u64>,
+    round_trip: Duration,
+    /// Whether the next acknowledgement is the first since the queue was empty.
+    is_measuring_round_trip: bool,
+    /// The probe in flight, with the time of its grant.
+    probe: Option<(ConnectionId, Timestamp)>,
+}
+
+impl LinkQueue {
+    fn count_queued_bytes(&self) -> u64 {
+        self.granted_offset.saturating_sub(self.departed_offset)
+    }
+
+    fn compute_max_delay(&self) -> Duration {
+        MAX_QUEUE_TIME + self.round_trip * 3 / 2
+    }
+
+    /// Returns the window, or `None` if the queue is full.
+    pub(super) fn get_open_window(&self, now: Timestamp) -> Option<u64> {
+        let (queued_bytes, window_bytes) = (self.count_queued_bytes(), self.window_bytes.unwrap_or(u64::MAX));
+        let has_room =
+            queued_bytes < window_bytes && now <= self.oldest_granted_at + self.compute_max_delay();
+        (queued_bytes == 0 || has_room).then_some(window_bytes)
+    }
+
+    /// The reader of a probe may be unreachable too, so another one follows after the maximum delay.
+    pub(super) fn may_probe(&self, now: Timestamp) -> bool {
+        self.probe.is_none_or(|(_, granted_at)| now > granted_at + self.compute_max_delay())
+    }
+
+    /// Records that `connection` has no payload on its way.
+    pub(super) fn end_probe(&mut self, connection: ConnectionId) {
+        self.probe.take_if(|probe| probe.0 == connection);
+    }
+
+    pub(super) fn record_grant(
+        &mut self,
+        connection: ConnectionId,
+        byte_count: u64,
+        now: Timestamp,
+    ) -> QueuePosition {
+        if self.count_queued_bytes() == 0 {
+            (self.oldest_granted_at, self.is_measuring_round_trip) = (now, true);
+        } else if self.get_open_window(now).is_none() {
+            self.probe = Some((connection, now));
+        }
+        self.granted_offset += byte_count;
+        QueuePosition { end_offset: self.granted_offset, delivered_bytes: self.delivered_bytes }
+    }
+
+    /// Takes back the last `byte_count` bytes of the grant at `position`. Those before a later grant stay until that
+    /// one is acknowledged.
+    pub(super) fn shorten_grant(&mut self, position: &mut QueuePosition, byte_count: u64) {
+        if position.end_offset == self.granted_offset {
+            self.granted_offset -= byte_count;
+        }
+        position.end_offset -= byte_count;
+    }
+
+    /// Records that `byte_count` bytes were acknowledged at `acknowledged_at`. The last of them belong to the grant at
+    /// `position`, of which `remaining_bytes` are still in flight.
+    pub(super) fn record_acknowledgement(
+        &mut self,
+        byte_count: u64,
+        (position, remaining_bytes): (QueuePosition, u64),
+        granted_at: Timestamp,
+        acknowledged_at: Timestamp,
+    ) {
+        self.delivered_bytes += byte_count;
+        let (offset, queued_bytes) = (position.end_offset - remaining_bytes, self.count_queued_bytes());
+        // Payload that a later grant has passed has waited for its reader.
+        if offset <= self.departed_offset {
+            return;
+        }
+        let latency = acknowledged_at.duration_since(granted_at);
+        if std::mem::take(&mut self.is_measuring_round_trip) || latency < self.round_trip {
+            self.round_trip = latency.min(MAX_ROUND_TRIP);
+        }
+        self.record_wait(position, granted_at, acknowledged_at);
+        (self.departed_offset, self.oldest_granted_at) = (offset, granted_at);
+        if latency <= self.compute_max_delay()
+            && let Some(window_bytes) = self.window_bytes.as_mut().filter(|bytes| **bytes <= 2 * queued_bytes)
+        {
+            *window_bytes += byte_count / GROWTH_DIVISOR;
+        }
+    }
+
+    /// Records that the grant at `position` was in flight until `now`. If the queue has held it for longer than the
+    /// maximum delay, the window shrinks to the link's rate in that time.
+    pub(super) fn record_wait(&mut self, position: QueuePosition, granted_at: Timestamp, now: Timestamp) {
+        let (wait, max_delay) = (now.duration_since(granted_at), self.compute_max_delay());
+        if position.end_offset > self.departed_offset && wait > max_delay {
+            let rate = (self.delivered_bytes - position.delivered_bytes) as f64 / wait.as_secs_f64();
+            let window_bytes = (rate * max_delay.as_secs_f64()) as u64;
+            self.window_bytes = Some(window_bytes.min(self.window_bytes.unwrap_or(u64::MAX)));
+        }
+    }
+}
