@@ -15,7 +15,7 @@ Each of these guesses whether a delay is the reader's or the link's.
 ## Design
 
 **The link sends in order, so an acknowledgement proves that all earlier payload has left its queue** (`schedule/link_queue.rs`). What was granted after the newest acknowledged byte may still be there.
-While that payload is older than 100 ms and 1.5 round trips, or exceeds what the link has carried in that time, the only further grant is one probe of two segments. Behind a dead reader, the probe passes
+While that payload is older than 100 ms and four round trips, or exceeds what the link has carried in that time, the only further grant is one probe of two segments. Behind a dead reader, the probe passes
 at once and empties the queue. The send windows stay, because they aim at 2 ms and decide between tenants. This bound does not act while they work.
 
 | Other change | Why |

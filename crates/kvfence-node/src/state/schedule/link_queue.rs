@@ -6,16 +6,21 @@
 //! or exceeds what the link has carried in that time, the only further grant is one probe of two segments.** If the
 //! old payload waits for its readers instead, the probe's acknowledgement empties the queue.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
 use super::types::ConnectionId;
 
-/// The maximum delay, on top of 1.5 round trips. It outlasts one retransmission timeout.
+/// The maximum delay without the round trips. It outlasts one retransmission timeout.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(100);
-/// A longer latency on an empty queue is no round trip, but the transmission of one large packet.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// The round trips in the maximum delay. A client's window queues three at its own link, which looks the same.
+const MAX_ROUND_TRIP_COUNT: u32 = 4;
+/// The round trip is the lowest of this many latencies on an empty queue, because other traffic can delay each.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
+/// This keeps the maximum delay under a heartbeat's timeout of 1 s.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// The window grows by the acknowledged bytes divided by this. A traffic shaper's burst adds that much to the queue.
 const GROWTH_DIVISOR: u64 = 4;
 
@@ -37,7 +42,7 @@ pub(super) struct LinkQueue {
     oldest_granted_at: Timestamp,
     /// `None` until payload has exceeded the maximum delay.
     window_bytes: Option<u64>,
-    round_trip: Duration,
+    round_trips: VecDeque<Duration>,
     /// Whether the next acknowledgement is the first since the queue was empty.
     is_measuring_round_trip: bool,
     /// The probe in flight, with the time of its grant.
@@ -50,7 +55,7 @@ impl LinkQueue {
     }
 
     fn compute_max_delay(&self) -> Duration {
-        MAX_QUEUE_TIME + self.round_trip * 3 / 2
+        MAX_QUEUE_TIME + self.round_trips.iter().copied().min().unwrap_or_default() * MAX_ROUND_TRIP_COUNT
     }
 
     /// Returns the window, or `None` if the queue is full.
@@ -111,8 +116,9 @@ impl LinkQueue {
             return;
         }
         let latency = acknowledged_at.duration_since(granted_at);
-        if std::mem::take(&mut self.is_measuring_round_trip) || latency < self.round_trip {
-            self.round_trip = latency.min(MAX_ROUND_TRIP);
+        if std::mem::take(&mut self.is_measuring_round_trip) {
+            self.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+            self.round_trips.push_front(latency.min(MAX_ROUND_TRIP));
         }
         self.record_wait(position, granted_at, acknowledged_at);
         (self.departed_offset, self.oldest_granted_at) = (offset, granted_at);
