@@ -1,8 +1,8 @@
 //! Reads frames. Payloads pass through one scratch buffer per thread, which stays in the CPU's
 //! cache, so a connection needs no large buffer and an abandoned payload needs no special case.
 
-use std::cell::RefCell;
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -15,22 +15,11 @@ use tokio::io::{AsyncRead, ReadBuf};
 use crate::NetError;
 use crate::arrival::ArrivalTime;
 use crate::low_water_mark::LowWaterMark;
+use crate::scratch::{READ_AHEAD_BYTES, SCRATCH_BYTES, Scratch};
 use crate::tls_stream::{RECORD_BYTES, TlsReader};
 
-const SCRATCH_BYTES: usize = 256 << 10;
-/// Each read asks for this much beyond the current frame, so the next header needs no system call.
-const READ_AHEAD_BYTES: usize = 512;
 /// A busy connection lets the thread's other tasks run after this many bytes.
 const YIELD_INTERVAL_BYTES: usize = 8 << 20;
-
-thread_local! {
-    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES + READ_AHEAD_BYTES + RECORD_BYTES].into());
-}
-
-/// Overwrites the payload that last passed through this thread's scratch buffer.
-pub fn erase_scratch_buffer() {
-    SCRATCH.with_borrow_mut(|scratch| scratch.fill(0));
-}
 
 /// A received frame. Its payload is still unread.
 #[derive(Debug)]
@@ -53,6 +42,9 @@ pub struct Receiver {
     stream: Stream,
     /// Bytes that were read but not yet consumed.
     buffered: Vec<u8>,
+    /// The bytes after `buffered` that a batched read has left in the scratch buffer; never empty.
+    batch: Option<(Scratch, Range<usize>)>,
+    has_batched_reads: bool,
     unread_payload_bytes: usize,
     bytes_since_yield: usize,
     message_limit: usize,
@@ -75,6 +67,8 @@ impl Receiver {
         Self {
             stream,
             buffered: Vec::new(),
+            batch: None,
+            has_batched_reads: false,
             unread_payload_bytes: 0,
             bytes_since_yield: 0,
             message_limit,
@@ -86,6 +80,14 @@ impl Receiver {
     /// Sets the largest encoded message that [`Self::receive`] accepts, in bytes.
     pub fn set_message_limit(&mut self, message_limit: usize) {
         self.message_limit = message_limit;
+    }
+
+    /// Makes each read of a connection without TLS take all waiting frames that fit the scratch buffer.
+    ///
+    /// The receiver keeps that buffer until they are consumed, so this suits only a reader that never pauses between
+    /// frames. A node does, and it also needs each request's own arrival time.
+    pub fn enable_batched_reads(&mut self) {
+        self.has_batched_reads = true;
     }
 
     pub(crate) fn set_arrival_time(&mut self, arrival_time: ArrivalTime) {
@@ -126,6 +128,7 @@ impl Receiver {
             self.buffered.drain(..buffered_count);
             self.unread_payload_bytes -= buffered_count;
         }
+        self.unread_payload_bytes -= consume_batch(&mut self.batch, self.unread_payload_bytes, &mut consume);
         while self.unread_payload_bytes > 0 {
             if self.bytes_since_yield >= YIELD_INTERVAL_BYTES {
                 self.bytes_since_yield = 0;
@@ -137,13 +140,15 @@ impl Receiver {
     }
 
     async fn fill_buffer(&mut self, byte_count: usize) -> Result<(), NetError> {
-        while self.buffered.len() < byte_count {
-            poll_fn(|context| self.poll_read(context, byte_count - self.buffered.len(), &mut |_| ())).await?;
+        while let missing_bytes @ 1.. = byte_count.saturating_sub(self.buffered.len()) {
+            if consume_batch(&mut self.batch, missing_bytes, |bytes| self.buffered.extend(bytes)) == 0 {
+                poll_fn(|context| self.poll_read(context, missing_bytes, &mut |_| ())).await?;
+            }
         }
         Ok(())
     }
 
-    /// Reads once, about `needed_bytes`. Payload goes to `consume` and the rest to `buffered`.
+    /// Reads once, about `needed_bytes`. Payload goes to `consume`, and the rest to `batch` or `buffered`.
     fn poll_read(
         &mut self,
         context: &mut Context<'_>,
@@ -170,32 +175,50 @@ impl Receiver {
         needed_bytes: usize,
         consume: &mut impl FnMut(&[u8]),
     ) -> Poll<Result<(), NetError>> {
-        SCRATCH.with_borrow_mut(|scratch| {
-            let limit =
-                if needed_bytes > SCRATCH_BYTES { SCRATCH_BYTES } else { needed_bytes + READ_AHEAD_BYTES };
-            let mut distribute = |bytes: &[u8]| {
-                let (payload, rest) = bytes.split_at(bytes.len().min(self.unread_payload_bytes));
-                if !payload.is_empty() {
-                    consume(payload);
-                }
-                self.unread_payload_bytes -= payload.len();
-                self.buffered.extend_from_slice(rest);
-            };
-            let byte_count = match &mut self.stream {
-                Stream::Plain(stream) => {
-                    let mut target = ReadBuf::new(&mut scratch[..limit]);
-                    ready!(Pin::new(stream).poll_read(context, &mut target))?;
-                    distribute(target.filled());
-                    target.filled().len()
-                }
-                // The next header is readable only together with the rest of its record.
-                Stream::Tls(reader) => ready!(reader.poll_read(context, scratch, limit, distribute))?,
-            };
-            if byte_count == 0 {
-                return Poll::Ready(Err(NetError::Closed));
+        debug_assert!(self.batch.is_none(), "the batch precedes the stream's bytes");
+        let mut scratch = Scratch::acquire();
+        let limit =
+            if needed_bytes > SCRATCH_BYTES { SCRATCH_BYTES } else { needed_bytes + READ_AHEAD_BYTES };
+        let mut distribute = |bytes: &[u8]| {
+            let (payload, rest) = bytes.split_at(bytes.len().min(self.unread_payload_bytes));
+            if !payload.is_empty() {
+                consume(payload);
             }
-            self.bytes_since_yield += byte_count;
-            Poll::Ready(Ok(()))
-        })
+            self.unread_payload_bytes -= payload.len();
+            self.buffered.extend_from_slice(rest);
+        };
+        let byte_count = match &mut self.stream {
+            Stream::Plain(stream) => {
+                let limit = if self.has_batched_reads { limit.max(SCRATCH_BYTES) } else { limit };
+                let mut target = ReadBuf::new(&mut scratch[..limit]);
+                ready!(Pin::new(stream).poll_read(context, &mut target))?;
+                let byte_count = target.filled().len();
+                let end = if self.has_batched_reads { byte_count.min(needed_bytes) } else { byte_count };
+                distribute(&scratch[..end]);
+                self.batch = (end < byte_count).then_some((scratch, end..byte_count));
+                byte_count
+            }
+            // The next header is readable only together with the rest of its record.
+            Stream::Tls(reader) => ready!(reader.poll_read(context, &mut scratch, limit, distribute))?,
+        };
+        if byte_count == 0 {
+            return Poll::Ready(Err(NetError::Closed));
+        }
+        self.bytes_since_yield += byte_count;
+        Poll::Ready(Ok(()))
     }
+}
+
+/// Passes the first `max_bytes` of `batch` to `consume`, if there are any, and returns their number.
+fn consume_batch(
+    batch: &mut Option<(Scratch, Range<usize>)>,
+    max_bytes: usize,
+    consume: impl FnOnce(&[u8]),
+) -> usize {
+    let Some((scratch, range)) = batch.as_mut().filter(|_| max_bytes > 0) else { return 0 };
+    let byte_count = range.len().min(max_bytes);
+    consume(&scratch[range.start..][..byte_count]);
+    range.start += byte_count;
+    batch.take_if(|(_, range)| range.start == range.end);
+    byte_count
 }

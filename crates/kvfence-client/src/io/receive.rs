@@ -82,6 +82,7 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
     }
 
     async fn receive_frames(&self, mut receiver: Receiver) -> Result<Infallible, NetError> {
+        receiver.enable_batched_reads();
         let (mut arrival, mut batch_bytes) = (None::<Arrival>, 0);
         loop {
             let Frame { request_id, message, payload_bytes } = receiver.receive::<Response>().await?;
