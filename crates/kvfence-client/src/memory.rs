@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kvfence_core::checksum::BlockHasher;
 use kvfence_net::copy::copy_and_hash;
@@ -83,6 +84,9 @@ pub(crate) struct CallerMemory {
     segments: Vec<(usize, Segment)>,
     pub(crate) access: AccessControl,
     byte_count: usize,
+    /// The end addresses of huge pages that [`Self::prefault`] has handled, by page number modulo the length. Small
+    /// blocks share a page, and each query of the kernel costs as much as copying one.
+    prefaulted_pages: [AtomicUsize; 32],
 }
 
 /// Returns the parts of `segments` that cover `range`.
@@ -106,11 +110,12 @@ impl CallerMemory {
             byte_count = byte_count.saturating_add(segment.length);
             (byte_count, segment)
         });
-        Self { segments: segments.collect(), access: AccessControl::default(), byte_count }
+        Self { segments: segments.collect(), byte_count, ..Self::create_empty() }
     }
 
     pub(crate) fn create_empty() -> Self {
-        Self { segments: Vec::new(), access: AccessControl::default(), byte_count: 0 }
+        let (segments, access, prefaulted_pages) = Default::default();
+        Self { segments, access, byte_count: 0, prefaulted_pages }
     }
 
     pub(crate) fn byte_count(&self) -> usize {
@@ -120,30 +125,29 @@ impl CallerMemory {
     /// Faults in the huge pages under `range` of a restore's memory. Such a fault can take longer than
     /// the deadline's tolerance, so its slow part runs first on other memory, without access to this one.
     pub(crate) fn prefault(&self, range: Range<usize>) {
-        if self.access.is_released() {
-            return;
-        }
-        let mut addresses = Vec::new();
         for piece in find_pieces(&self.segments, range) {
             let (start, last) = (piece.address.addr(), piece.address.addr() + piece.length - 1);
-            let page_starts =
-                (start / HUGE_PAGE_BYTES..=last / HUGE_PAGE_BYTES).map(|page| page * HUGE_PAGE_BYTES);
-            addresses.extend(page_starts.map(|page_start| page_start.max(start)));
-        }
-        addresses.dedup_by_key(|address| *address / HUGE_PAGE_BYTES);
-        for address in addresses {
-            let page_address = address - address % rustix::param::page_size();
-            if is_resident(page_address) || !may_fault_huge_page(page_address) {
-                continue;
+            for page_number in start / HUGE_PAGE_BYTES..=last / HUGE_PAGE_BYTES {
+                let entry = &self.prefaulted_pages[page_number % self.prefaulted_pages.len()];
+                let page_start = page_number * HUGE_PAGE_BYTES;
+                if entry.load(Ordering::Relaxed) != page_start + HUGE_PAGE_BYTES {
+                    self.prefault_page(page_start.max(start));
+                    entry.store(page_start + HUGE_PAGE_BYTES, Ordering::Relaxed);
+                }
             }
-            prepare_huge_page();
-            let Some(_guard) = self.access.acquire() else { return };
-            // SAFETY: the guard delays the release, so the page is mapped, and this advice changes no
-            // byte. Kernels before 5.14 refuse it.
-            _ = unsafe {
-                madvise(std::ptr::without_provenance_mut(page_address), 1, Advice::LinuxPopulateWrite)
-            };
         }
+    }
+
+    fn prefault_page(&self, address: usize) {
+        let page_address = address - address % rustix::param::page_size();
+        if self.access.is_released() || is_resident(page_address) || !may_fault_huge_page(page_address) {
+            return;
+        }
+        prepare_huge_page();
+        let Some(_guard) = self.access.acquire() else { return };
+        // SAFETY: the guard delays the release, so the page is mapped, and this advice changes no
+        // byte. Kernels before 5.14 refuse it.
+        _ = unsafe { madvise(std::ptr::without_provenance_mut(page_address), 1, Advice::LinuxPopulateWrite) };
     }
 
     /// Copies `source` to `offset` of a restore's memory and adds it to `hasher`. `false` if access is revoked.
