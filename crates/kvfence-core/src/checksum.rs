@@ -36,33 +36,42 @@ const fn compute_power_of_x(mut exponent: usize) -> u64 {
     power
 }
 
+/// The register's initial value, which is also XORed into the result.
+const REGISTER_MASK: u64 = u64::MAX;
+
+fn update_register(register: u64, bytes: &[u8]) -> u64 {
+    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, register);
+    digest.update(bytes);
+    digest.get_state()
+}
+
 /// Computes a [`Checksum`] over pieces. The result does not depend on where the pieces split.
 pub struct BlockHasher {
     key: BlockKey,
-    digest: Digest,
+    /// The CRC register. The library's own state has over 300 bytes of constants, and each block's hasher is moved
+    /// several times.
+    register: u64,
     byte_count: usize,
 }
 
 impl BlockHasher {
     /// Starts the checksum of the block that `key` names.
     pub fn new(key: &BlockKey) -> Self {
-        let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
-        digest.update(&key.0);
-        Self { key: *key, digest, byte_count: 0 }
+        Self { key: *key, register: update_register(REGISTER_MASK, &key.0), byte_count: 0 }
     }
 
     /// Adds the next piece.
     pub fn update(&mut self, bytes: &[u8]) {
-        self.digest.update(bytes);
-        self.byte_count += bytes.len();
+        if !bytes.is_empty() {
+            self.register = update_register(self.register, bytes);
+            self.byte_count += bytes.len();
+        }
     }
 
     /// Adds `byte_count` bytes that the caller folds itself. `fold` XORs its argument, the CRC register,
     /// into their first 8 bytes and returns a message with the same remainder modulo the polynomial.
     pub fn update_folded<const N: usize>(&mut self, byte_count: usize, fold: impl FnOnce(u64) -> [u8; N]) {
-        let folded = fold(self.digest.get_state());
-        self.digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, 0);
-        self.digest.update(&folded);
+        self.register = update_register(0, &fold(self.register));
         self.byte_count += byte_count;
     }
 
@@ -78,7 +87,7 @@ impl BlockHasher {
 
     /// Returns the checksum of the pieces added so far.
     pub fn finish(&self) -> Checksum {
-        Checksum(self.digest.finalize())
+        Checksum(self.register ^ REGISTER_MASK)
     }
 }
 
