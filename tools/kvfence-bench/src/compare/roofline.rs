@@ -1,44 +1,85 @@
-//! The fastest known way to move checksummed blocks over loopback TCP with copying sends, without
-//! a cache: a thread on each side of each stream, a small send buffer so that the bytes in flight
-//! stay in the CPU caches, and a checksum in a scratch buffer before non-temporal stores.
+//! The restore's work without a cache: checksummed blocks over loopback TCP, on one thread for each end of a stream.
+//!
+//! The receiver makes the two passes that a hit needs: the kernel's copy into a scratch buffer, and one loop that hashes
+//! and stores. Which sender and how many streams are fastest depends on the machine, so the result is the best of several.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::keys::BlockKey;
-use kvfence_net::copy::copy_streaming;
+use kvfence_net::copy::copy_and_hash;
 use kvfence_replay::cpu::{count_cores, read_thread_cpu_seconds};
 use kvfence_replay::{BlockBuffer, BufferPool, Verification};
 use kvfence_standin::BlockSeed;
+use rustix::pipe::{IoSliceRaw, SpliceFlags, fcntl_setpipe_size, pipe, splice, vmsplice};
 
 use super::BLOCK_BYTES;
 use super::results::Throughput;
 
 const CHUNK_BYTES: usize = 256 << 10;
-const DESTINATION_BLOCKS: usize = 32;
+const PIPE_BYTES: usize = 1 << 20;
+const DESTINATION_BLOCKS: usize = 16;
 const PIPELINE_DEPTH: usize = 2;
 const KEY: BlockKey = BlockKey([0; 32]);
+
+#[derive(Clone, Copy, Debug)]
+enum SendMethod {
+    /// With a send buffer that stays in the CPU's caches.
+    Copy,
+    Reference,
+}
+
+struct Source {
+    blocks: Vec<BlockBuffer>,
+    checksums: Vec<Checksum>,
+}
 
 fn allocate_blocks(block_count: usize) -> anyhow::Result<Vec<BlockBuffer>> {
     let pool = BufferPool::new(BLOCK_BYTES, block_count, Verification::Sampled)?;
     Ok(tokio::runtime::Builder::new_current_thread().build()?.block_on(pool.acquire_buffers(block_count)))
 }
 
-/// Fetches random blocks of a `working_set_bytes` source on one stream for each core.
+/// Fetches random blocks of a `working_set_bytes` source for `duration` with each setting, and returns the best result.
 pub fn measure_roofline(working_set_bytes: usize, duration: Duration) -> anyhow::Result<Throughput> {
-    let mut source = allocate_blocks(working_set_bytes.div_ceil(BLOCK_BYTES).max(1))?;
+    let mut blocks = allocate_blocks(working_set_bytes.div_ceil(BLOCK_BYTES).max(1))?;
     let generate_block = |block: &mut BlockBuffer| {
         BlockSeed(rand::random()).fill_block(block.as_mut_slice());
         Checksum::compute(&KEY, block.as_slice())
     };
-    let checksums: Vec<Checksum> = source.iter_mut().map(generate_block).collect();
-    let mut destinations = allocate_blocks(count_cores() * DESTINATION_BLOCKS)?;
-    let listener = TcpListener::bind("127.0.0.1:0")?;
-    let (source, checksums, start) = (&source, &checksums, Instant::now());
+    let source = Source { checksums: blocks.iter_mut().map(generate_block).collect(), blocks };
+    let core_count = count_cores();
+    let settings = [
+        (SendMethod::Copy, core_count),
+        (SendMethod::Reference, core_count.div_ceil(2)),
+        (SendMethod::Reference, core_count),
+        (SendMethod::Reference, 2 * core_count),
+    ];
+    let mut destinations = allocate_blocks(2 * core_count * DESTINATION_BLOCKS)?;
+    let mut results = Vec::new();
+    for (method, stream_count) in settings {
+        let destinations = &mut destinations[..stream_count * DESTINATION_BLOCKS];
+        let throughput = measure_streams(&source, destinations, method, duration)?;
+        eprintln!("roofline, {stream_count} streams by {method:?}: {throughput}");
+        results.push(throughput);
+    }
+    let best =
+        results.into_iter().max_by(|first, second| first.gb_per_second.total_cmp(&second.gb_per_second));
+    Ok(best.expect("there are several settings"))
+}
+
+/// Runs one stream for each [`DESTINATION_BLOCKS`] of `destinations`.
+fn measure_streams(
+    Source { blocks, checksums }: &Source,
+    destinations: &mut [BlockBuffer],
+    method: SendMethod,
+    duration: Duration,
+) -> anyhow::Result<Throughput> {
+    let (listener, start) = (TcpListener::bind("127.0.0.1:0")?, Instant::now());
     let (mut block_count, mut server_seconds, mut client_seconds) = (0, 0.0, 0.0);
     thread::scope(|scope| {
         let mut threads = Vec::new();
@@ -46,9 +87,8 @@ pub fn measure_roofline(working_set_bytes: usize, duration: Duration) -> anyhow:
             let (client, (server, _)) = (TcpStream::connect(listener.local_addr()?)?, listener.accept()?);
             client.set_nodelay(true)?;
             server.set_nodelay(true)?;
-            rustix::net::sockopt::set_socket_send_buffer_size(&server, CHUNK_BYTES)?;
             threads.push((
-                scope.spawn(move || serve_blocks(server, source)),
+                scope.spawn(move || serve_blocks(server, blocks, method)),
                 scope.spawn(move || fetch_blocks(client, destination, checksums, start + duration)),
             ));
         }
@@ -71,12 +111,40 @@ pub fn measure_roofline(working_set_bytes: usize, duration: Duration) -> anyhow:
 }
 
 /// Answers each block index with that block until the stream closes. Returns the thread's CPU time.
-fn serve_blocks(mut stream: TcpStream, source: &[BlockBuffer]) -> io::Result<f64> {
-    let mut request = [0; size_of::<usize>()];
+fn serve_blocks(mut stream: TcpStream, blocks: &[BlockBuffer], method: SendMethod) -> io::Result<f64> {
+    let (mut request, (pipe_output, pipe_input)) = ([0; size_of::<usize>()], pipe()?);
+    match method {
+        SendMethod::Copy => rustix::net::sockopt::set_socket_send_buffer_size(&stream, CHUNK_BYTES)?,
+        // Beyond an unprivileged user's limit, the pipe keeps its default size.
+        SendMethod::Reference => _ = fcntl_setpipe_size(&pipe_input, PIPE_BYTES),
+    }
     while stream.read_exact(&mut request).is_ok() {
-        stream.write_all(source[usize::from_le_bytes(request)].as_slice())?;
+        let block = blocks[usize::from_le_bytes(request)].as_slice();
+        match method {
+            SendMethod::Copy => stream.write_all(block)?,
+            SendMethod::Reference => send_by_reference(&stream, (&pipe_output, &pipe_input), block)?,
+        }
     }
     Ok(read_thread_cpu_seconds())
+}
+
+fn send_by_reference(
+    stream: &TcpStream,
+    (pipe_output, pipe_input): (&OwnedFd, &OwnedFd),
+    mut bytes: &[u8],
+) -> io::Result<()> {
+    while !bytes.is_empty() {
+        #[allow(unsafe_code)]
+        // SAFETY: `pipe_input` is the writing end, so the kernel only reads `bytes`, and no source block changes.
+        let mut queued_bytes =
+            unsafe { vmsplice(pipe_input, &[IoSliceRaw::from_slice(bytes)], SpliceFlags::empty()) }?;
+        bytes = &bytes[queued_bytes..];
+        let flags = if bytes.is_empty() { SpliceFlags::empty() } else { SpliceFlags::MORE };
+        while queued_bytes > 0 {
+            queued_bytes -= splice(pipe_output, None, stream, None, queued_bytes, flags)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the number of blocks fetched and the thread's CPU time.
@@ -102,8 +170,7 @@ fn fetch_blocks(
         let mut hasher = BlockHasher::new(&KEY);
         for chunk in destination[block_count % DESTINATION_BLOCKS].as_mut_slice().chunks_mut(CHUNK_BYTES) {
             stream.read_exact(scratch)?;
-            hasher.update(scratch);
-            copy_streaming(chunk, scratch);
+            copy_and_hash(chunk, scratch, &mut hasher);
         }
         ensure!(hasher.finish() == checksums[index], "block {index} arrived with a wrong checksum");
         block_count += 1;
