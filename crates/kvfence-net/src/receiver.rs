@@ -222,3 +222,89 @@ fn consume_batch(
     batch.take_if(|(_, range)| range.start == range.end);
     byte_count
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use kvfence_core::frame::encode_frame;
+    use proptest::collection::vec;
+    use proptest::prop_oneof;
+
+    use super::*;
+
+    /// Returns at most one packet for each read, and counts the reads.
+    struct PacketStream(VecDeque<Vec<u8>>, Arc<AtomicUsize>);
+
+    impl AsyncRead for PacketStream {
+        fn poll_read(
+            mut self: Pin<&mut Self>,
+            _: &mut Context<'_>,
+            target: &mut ReadBuf<'_>,
+        ) -> Poll<std::io::Result<()>> {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            if let Some(packet) = self.0.front_mut() {
+                target.put_slice(packet.drain(..packet.len().min(target.remaining())).as_slice());
+                self.0.retain(|packet| !packet.is_empty());
+            }
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    fn create_payload(seed: u64, byte_count: usize) -> Vec<u8> {
+        (0..byte_count).map(|offset| ((seed + offset as u64) % 251) as u8).collect()
+    }
+
+    /// Two receivers on one thread take turns, and leave every third payload unread. Returns the reads of both.
+    fn receive_frames(payload_sizes: &[usize], packet_bytes: usize) -> usize {
+        let read_count = Arc::<AtomicUsize>::default();
+        let mut receivers = [1, 1000].map(|first_id| {
+            let mut bytes = Vec::new();
+            for (request_id, &byte_count) in (first_id..).zip(payload_sizes) {
+                encode_frame(&mut bytes, request_id, &request_id.to_string(), byte_count);
+                bytes.extend(create_payload(request_id, byte_count));
+            }
+            let packets = bytes.chunks(packet_bytes).map(Vec::from).collect();
+            let mut receiver = Receiver::new(Box::new(PacketStream(packets, read_count.clone())));
+            receiver.enable_batched_reads();
+            (first_id, receiver)
+        });
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            for (index, &byte_count) in (0..).zip(payload_sizes) {
+                for (first_id, receiver) in &mut receivers {
+                    let (request_id, frame) =
+                        (*first_id + index, receiver.receive::<String>().await.unwrap());
+                    assert_eq!((frame.request_id, frame.message), (request_id, request_id.to_string()));
+                    if index % 3 != 1 {
+                        let mut payload = Vec::new();
+                        receiver.receive_payload(|piece| payload.extend_from_slice(piece)).await.unwrap();
+                        assert!(
+                            payload == create_payload(request_id, byte_count),
+                            "payload {request_id} differs"
+                        );
+                    }
+                }
+            }
+        });
+        read_count.load(Ordering::Relaxed)
+    }
+
+    #[test]
+    fn waiting_small_frames_take_one_read() {
+        assert_eq!(receive_frames(&[4096; 32], usize::MAX), 2);
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config::with_cases(64))]
+
+        #[test]
+        fn batched_frames_are_intact_at_any_split(
+            payload_sizes in vec(prop_oneof![1 => 0..1usize, 8 => 0..5000usize, 1 => 0..2 * SCRATCH_BYTES], 1..12),
+            packet_bytes in prop_oneof![300..9000usize, 0x8000..4 * SCRATCH_BYTES],
+        ) {
+            receive_frames(&payload_sizes, packet_bytes);
+        }
+    }
+}
