@@ -61,16 +61,18 @@ pub struct Sender {
     stream: Stream,
     queued: Vec<u8>,
     last_request_id: u64,
+    /// Whether the kernel may be keeping a partial packet of the last write.
+    is_corked: bool,
 }
 
 impl Sender {
     /// Writes frames to `stream`.
     pub fn new(stream: Box<dyn AsyncWrite + Send + Unpin>) -> Self {
-        Self { stream: Stream::Layered(stream), queued: Vec::new(), last_request_id: 0 }
+        Self { stream: Stream::Layered(stream), queued: Vec::new(), last_request_id: 0, is_corked: false }
     }
 
     pub(crate) fn from_plain(stream: OwnedWriteHalf) -> Self {
-        Self { stream: Stream::Plain(stream), queued: Vec::new(), last_request_id: 0 }
+        Self { stream: Stream::Plain(stream), queued: Vec::new(), last_request_id: 0, is_corked: false }
     }
 
     /// Whether [`Self::send_by_reference`] may leave references with the kernel. TLS always copies.
@@ -87,6 +89,7 @@ impl Sender {
             self.send_corked(&[]).await?;
         }
         if let Stream::Plain(stream) = &self.stream {
+            self.is_corked &= bytes.is_empty();
             bytes = send_by_reference(stream.as_ref(), bytes).await?;
         }
         self.send_payload(&[bytes]).await
@@ -108,7 +111,7 @@ impl Sender {
         self.queued.len()
     }
 
-    /// Hands everything queued to the kernel. The future can be dropped without loss.
+    /// Hands everything queued to the kernel, and releases a corked packet. The future can be dropped without loss.
     pub async fn flush(&mut self) -> io::Result<()> {
         self.send_payload(&[]).await
     }
@@ -119,7 +122,7 @@ impl Sender {
     }
 
     /// Like [`Self::send_payload`], but the kernel keeps a partial last packet for the next write to
-    /// fill. That write must follow at once; without it the packet leaves only after TCP's probe timeout.
+    /// fill. That write or [`Self::flush`] must follow at once; otherwise the packet leaves only after TCP's probe timeout.
     pub async fn send_corked(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
         self.send_pieces(pieces, SendFlags::MORE).await
     }
@@ -133,17 +136,27 @@ impl Sender {
             let byte_count = sent.await?;
             IoSlice::advance_slices(&mut unsent, byte_count);
         }
+        if let Stream::Plain(stream) = &self.stream
+            && self.is_corked
+            && flags.is_empty()
+        {
+            // Setting the option again sends the partial packet.
+            stream.as_ref().set_nodelay(true)?;
+            self.is_corked = false;
+        }
         self.stream.as_writer().flush().await
     }
 
     /// Writes everything queued and as much of `pieces` as the kernel takes in the same call, and
     /// returns the number of bytes taken from `pieces`. The kernel copies them before this returns.
+    /// `is_corked` makes the write one of [`Self::send_corked`].
     pub fn poll_send_payload<'a>(
         &mut self,
         context: &mut Context<'_>,
         pieces: impl Iterator<Item = &'a [u8]> + Clone,
+        is_corked: bool,
     ) -> Poll<io::Result<usize>> {
-        self.poll_send(context, pieces, SendFlags::empty())
+        self.poll_send(context, pieces, if is_corked { SendFlags::MORE } else { SendFlags::empty() })
     }
 
     fn poll_send<'a>(
@@ -167,6 +180,7 @@ impl Sender {
             if written == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
+            self.is_corked = flags.contains(SendFlags::MORE);
             let from_queue = written.min(self.queued.len());
             self.queued.drain(..from_queue);
             if self.queued.is_empty() {
@@ -174,5 +188,26 @@ impl Sender {
                 return Poll::Ready(Ok(written - from_queue));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::SendQueue;
+    use crate::socket::open_stream;
+
+    #[tokio::test]
+    async fn flush_without_queued_bytes_releases_a_corked_packet() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = open_stream(listener.local_addr().unwrap()).await.unwrap();
+        let (send_queue, mut sender) = (SendQueue::new(&stream), Sender::from_plain(stream.into_split().1));
+        poll_fn(|context| sender.poll_send_payload(context, [&[7; 100][..]].into_iter(), true))
+            .await
+            .unwrap();
+        sender.flush().await.unwrap();
+        assert_eq!(send_queue.count_unsent_bytes(), 0);
     }
 }

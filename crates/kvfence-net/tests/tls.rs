@@ -239,8 +239,10 @@ async fn full_socket_bounds_the_accepted_bytes_and_they_are_a_copy() {
     let (mut peer, expected) = (peer.await.unwrap(), create_payload(64 << 20));
     let (mut source, mut accepted_bytes) = (expected.clone(), 0);
     let mut send = async |piece: &[u8]| {
-        poll_fn(|context| Poll::Ready(connection.sender.poll_send_payload(context, [piece].into_iter())))
-            .await
+        poll_fn(|context| {
+            Poll::Ready(connection.sender.poll_send_payload(context, [piece].into_iter(), false))
+        })
+        .await
     };
     while let Poll::Ready(result) = send(&source[accepted_bytes..]).await {
         accepted_bytes += result.unwrap();

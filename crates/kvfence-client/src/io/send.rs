@@ -56,14 +56,14 @@ impl Outbox {
                 self.filled.notified().await;
                 continue;
             };
-            sent_blocks.push((
-                reservation,
-                self.send_block(sender, &context, index, reservation, has_progress, cache).await?,
-            ));
             sent_bytes += context.block_bytes();
-            // Small blocks share one event, unless a large one would hold up their commits.
+            // Small blocks share their packets and one event, unless a large one would hold up their commits.
             let next_bytes = self.uploads.lock().front().map(|(context, ..)| context.block_bytes());
-            if next_bytes.is_none_or(|next_bytes| sent_bytes + next_bytes > CHUNK_BYTES) {
+            let ends_batch = next_bytes.is_none_or(|next_bytes| sent_bytes + next_bytes > CHUNK_BYTES);
+            let block = (&*context, index, reservation);
+            sent_blocks
+                .push((reservation, self.send_block(sender, block, ends_batch, has_progress, cache).await?));
+            if ends_batch {
                 report_uploads(std::mem::take(&mut sent_blocks));
                 sent_bytes = 0;
                 // Lets the commits and the thread's other work go first.
@@ -81,9 +81,8 @@ impl Outbox {
     async fn send_block(
         &self,
         sender: &mut Sender,
-        context: &CallContext,
-        index: usize,
-        reservation: ReservationId,
+        (context, index, reservation): (&CallContext, usize, ReservationId),
+        ends_batch: bool,
         has_progress: &AtomicBool,
         cache: Option<&HostCache>,
     ) -> Result<Option<Checksum>, NetError> {
@@ -104,7 +103,8 @@ impl Outbox {
             }
             self.queue_frames(sender);
             sender.queue(0, &Request::Data { reservation }, chunk.len());
-            send_chunk(sender, context, chunk, has_progress).await?;
+            let is_corked = !ends_batch || chunk.end < range.end;
+            send_chunk(sender, context, chunk, is_corked, has_progress).await?;
         }
         copy.into_iter().for_each(|copy| context.stored_copies.insert(index, copy));
         Ok(Some(hasher.finish()))
@@ -115,16 +115,20 @@ async fn send_chunk(
     sender: &mut Sender,
     context: &CallContext,
     mut chunk: Range<usize>,
+    is_corked: bool,
     has_progress: &AtomicBool,
 ) -> Result<(), NetError> {
     while !chunk.is_empty() {
         let sent = poll_fn(|task_context| {
-            let sent = context
-                .memory
-                .read(chunk.clone(), |pieces| sender.poll_send_payload(task_context, pieces.iter().copied()));
+            let sent = context.memory.read(chunk.clone(), |pieces| {
+                sender.poll_send_payload(task_context, pieces.iter().copied(), is_corked)
+            });
             sent.unwrap_or_else(|| {
-                sender
-                    .poll_send_payload(task_context, [&PADDING[..chunk.len().min(PADDING.len())]].into_iter())
+                sender.poll_send_payload(
+                    task_context,
+                    [&PADDING[..chunk.len().min(PADDING.len())]].into_iter(),
+                    is_corked,
+                )
             })
         });
         chunk.start += sent.await?;
