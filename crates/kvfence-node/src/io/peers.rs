@@ -32,17 +32,17 @@ pub(crate) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = 
     let scanner = WorkerPool::new("kvfence-scan", 1).context("cannot start the scan thread")?;
     let signal = Arc::<WakeSignal>::default();
     node.state().set_handover_waker(signal.clone().into());
-    Ok(async move {
+    // The whole loop runs on the scan thread, so that an idle poll wakes no other one.
+    let polling = async move {
         loop {
-            if let Some(handover) = node.state().get_handover() {
-                let exchanges = scanner.spawn(async move { handover.poll(read_clock()) });
-                for exchange in exchanges.await.expect("the handover does not panic") {
-                    workers.spawn(run_exchange(exchange, node.clone()));
-                }
+            let exchanges = node.state().get_handover().map(|handover| handover.poll(read_clock()));
+            for exchange in exchanges.into_iter().flatten() {
+                workers.spawn(run_exchange(exchange, node.clone()));
             }
             _ = timeout(POLL_INTERVAL, signal.wait_for_wake()).await;
         }
-    })
+    };
+    Ok(async move { scanner.spawn(polling).await.expect("the handover does not panic") })
 }
 
 /// Tells a joining node with a disk when it has the members' blocks in memory. Those on their drives can keep it in
