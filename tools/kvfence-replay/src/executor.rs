@@ -23,7 +23,7 @@ const TASK_BYTES: usize = 16 << 20;
 pub(crate) struct Executor {
     pub pool: Arc<BufferPool>,
     pub statistics: Mutex<Statistics>,
-    /// CPU time of the blocking tasks.
+    /// CPU time of generation and comparison.
     pub generator_nanoseconds: AtomicU64,
     pub deadline_monitor: Arc<DeadlineMonitor>,
 }
@@ -77,7 +77,7 @@ impl Executor {
         record.buffer_wait = arrival_time.elapsed() - record.dispatch_delay;
         record.compute_time = prepared.compute_time_per_block * block_count as u32;
         if let Ok(buffers) = buffers {
-            let (keys, prepared) = (prepared.derive_keys(), Arc::new(prepared));
+            let keys = prepared.derive_keys();
             let (result, _) = prepared
                 .call_cache(
                     &self.deadline_monitor,
@@ -107,7 +107,7 @@ impl Executor {
         let keys = prepared.derive_keys();
         let buffers = self.pool.acquire_buffers(keys.len()).await;
         let mut record = RequestRecord::default();
-        self.complete_request(Arc::new(prepared), keys, buffers, None, &mut record).await;
+        self.complete_request(prepared, keys, buffers, None, &mut record).await;
         self.statistics.lock().add_record(Duration::ZERO, &record);
     }
 
@@ -115,15 +115,15 @@ impl Executor {
     /// behind the prefix.
     async fn complete_request(
         self: &Arc<Self>,
-        prepared: Arc<PreparedRequest>,
+        prepared: PreparedRequest,
         keys: KeyChain,
         buffers: Vec<BlockBuffer>,
         cancel_at: Option<Instant>,
         record: &mut RequestRecord,
     ) {
-        let (source, ready_time) = (prepared.clone(), Instant::now() + record.compute_time);
-        let derive_seeds = move || source.request.identity.derive_seeds(&source.tokens, BLOCK_TOKENS);
-        let seeds = join_task(self.spawn_work(derive_seeds)).await;
+        let ready_time = Instant::now() + record.compute_time;
+        // This takes less time than the keys, which this thread has derived too.
+        let seeds = self.run_work(|| prepared.request.identity.derive_seeds(&prepared.tokens, BLOCK_TOKENS));
         let seeds = &seeds[prepared.request.engine_blocks..];
         let has_compute_time = !record.compute_time.is_zero();
         record.is_cancelled |= has_compute_time && cancel_at.is_some_and(|time| time <= ready_time);
@@ -158,12 +158,15 @@ impl Executor {
         join_task(self.spawn_work(move || drop(result.buffers))).await;
     }
 
-    /// Runs `jobs` on blocking threads. Returns the number of wrong hits and the generated buffers.
+    /// Runs `jobs`, on blocking threads unless they are short. Returns the number of wrong hits and the generated buffers.
     async fn run_block_jobs(self: &Arc<Self>, jobs: Vec<BlockJob>) -> (u64, Vec<BlockBuffer>) {
         let task_blocks = (TASK_BYTES / self.pool.block_bytes()).max(1);
         // Sampling a prefix takes less time than waking another thread.
         let is_sampled = self.pool.verification() == Verification::Sampled;
         let sampled_blocks = jobs.iter().take_while(|job| is_sampled && !job.is_stored).count();
+        if sampled_blocks == jobs.len() && jobs.len() <= task_blocks {
+            return self.run_work(|| process_blocks(jobs));
+        }
         let (mut jobs, mut tasks) = (jobs.into_iter(), Vec::new());
         while jobs.len() > 0 {
             let block_count = if tasks.is_empty() { task_blocks.max(sampled_blocks) } else { task_blocks };
@@ -179,19 +182,22 @@ impl Executor {
         (wrong_hits, store_buffers)
     }
 
-    /// Runs `work` on a blocking thread and counts its CPU time as the generator's.
+    /// Like [`Self::run_work`], on a blocking thread.
     fn spawn_work<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> JoinHandle<T> {
         let executor = self.clone();
-        tokio::task::spawn_blocking(move || {
-            let start_seconds = read_thread_cpu_seconds();
-            let output = work();
-            let nanoseconds = (read_thread_cpu_seconds() - start_seconds) * 1e9;
-            executor.generator_nanoseconds.fetch_add(nanoseconds as u64, Ordering::Relaxed);
-            output
-        })
+        tokio::task::spawn_blocking(move || executor.run_work(work))
+    }
+
+    /// Runs `work` and counts its CPU time as the generator's.
+    fn run_work<T>(&self, work: impl FnOnce() -> T) -> T {
+        let start_seconds = read_thread_cpu_seconds();
+        let output = work();
+        let nanoseconds = (read_thread_cpu_seconds() - start_seconds) * 1e9;
+        self.generator_nanoseconds.fetch_add(nanoseconds as u64, Ordering::Relaxed);
+        output
     }
 }
 
