@@ -61,7 +61,11 @@ impl<'a> Budget<'a> {
             }
             let reserve_bytes = (2 * attempt_count * slot_bytes).clamp(MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
             let step_count = ((room_bytes / 8).min(STEP_BYTES) as usize).div_ceil(slot_bytes);
-            let count = reserve_bytes.div_ceil(slot_bytes).saturating_sub(free_count).min(step_count);
+            // Much of a round's cost does not depend on its size, so it waits for a whole step or half of the reserve.
+            let reserve_count = reserve_bytes.div_ceil(slot_bytes);
+            let missing_count = reserve_count.saturating_sub(free_count);
+            let is_due = missing_count >= step_count.min(reserve_count / 2);
+            let count = if is_due { missing_count.min(step_count) } else { 0 };
             // The losses matter if the room ends before they are served.
             table.demand.losses.lock().extend(losses.into_iter().skip(count));
             return Ok(self.allocate_slots(table, &vec![0; count])? > 0);
@@ -156,10 +160,8 @@ impl<'a> Budget<'a> {
         if indexes.is_empty() || !self.has_room()? {
             return Ok(0);
         }
-        let allocate_slot = |(&index, &threshold): (_, &Priority)| {
-            table.allocate_slot(index, threshold.try_into().unwrap_or(u32::MAX)).map(usize::from)
-        };
-        indexes.iter().zip(thresholds).map(allocate_slot).sum()
+        let thresholds = thresholds.iter().map(|&threshold| threshold.try_into().unwrap_or(u32::MAX));
+        table.allocate_slots(indexes, &Vec::from_iter(thresholds))
     }
 
     /// Whether the directory stays within its limits if all reserved slots get memory.

@@ -7,6 +7,7 @@
 //! `journal/host-cache.md` the reasons.
 
 mod admission;
+mod allocation;
 mod backlog;
 mod buckets;
 mod budget;

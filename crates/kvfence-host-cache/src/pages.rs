@@ -15,36 +15,38 @@ const ALLOCATION_STEP_BYTES: usize = 256 << 10;
 /// Linux 6.1 and later have it on all architectures, but `libc` does not define it for all.
 const MADV_COLLAPSE: libc::c_int = 25;
 
-/// Allocates `range`, which must hold no data.
-pub(crate) fn allocate_pages(file: &File, range: Range<usize>) -> io::Result<()> {
-    // Pages that were never written count as holes, where the sweep would not find them after damage.
-    file.write_all_at(&[0], range.start as u64)?;
-    for index in range.start.div_ceil(HUGE_PAGE_BYTES)..range.end / HUGE_PAGE_BYTES {
-        // The kernel does not collapse a range without any page.
-        fallocate(file, FallocateFlags::KEEP_SIZE, (index * HUGE_PAGE_BYTES) as u64, 1)?;
-        _ = collapse_huge_page(file, index * HUGE_PAGE_BYTES);
+/// Allocates `range`, which must consist of slots of `slot_bytes` that hold no data.
+pub(crate) fn allocate_pages(file: &File, range: Range<usize>, slot_bytes: usize) -> io::Result<()> {
+    let huge_pages = range.start.next_multiple_of(HUGE_PAGE_BYTES)..range.end - range.end % HUGE_PAGE_BYTES;
+    // The kernel does not collapse a range without any page.
+    for start in huge_pages.clone().step_by(HUGE_PAGE_BYTES) {
+        fallocate(file, FallocateFlags::KEEP_SIZE, start as u64, 1)?;
+    }
+    if !huge_pages.is_empty() {
+        _ = collapse_huge_pages(file, huge_pages);
     }
     for start in range.clone().step_by(ALLOCATION_STEP_BYTES) {
         let byte_count = ALLOCATION_STEP_BYTES.min(range.end - start);
         fallocate(file, FallocateFlags::KEEP_SIZE, start as u64, byte_count as u64)?;
     }
-    Ok(())
+    // Pages that were never written count as holes, where the sweep would not find them after damage.
+    range.step_by(slot_bytes).try_for_each(|start| file.write_all_at(&[0], start as u64))
 }
 
-/// Moves the aligned range at `offset` into a huge page, from which reads are up to 2.5 times as fast.
+/// Moves the aligned `range` into huge pages, from which reads are up to 2.5 times as fast.
 ///
 /// Works on a tmpfs without the `huge` option too. The mapping exists only during the call and is never accessed.
 #[allow(unsafe_code, reason = "MADV_COLLAPSE takes an address")]
-pub(crate) fn collapse_huge_page(file: &File, offset: usize) -> io::Result<()> {
+pub(crate) fn collapse_huge_pages(file: &File, range: Range<usize>) -> io::Result<()> {
     // SAFETY: the file is mapped within a range that was reserved here. Neither is accessible, so neither can fault.
     unsafe {
-        let (access, reserved_bytes) = (ProtFlags::empty(), 2 * HUGE_PAGE_BYTES);
+        let (access, reserved_bytes) = (ProtFlags::empty(), range.len() + HUGE_PAGE_BYTES);
         let reserved = mmap_anonymous(ptr::null_mut(), reserved_bytes, access, MapFlags::PRIVATE)?;
         let aligned = reserved.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-        if mmap(aligned, HUGE_PAGE_BYTES, access, MapFlags::SHARED | MapFlags::FIXED, file, offset as u64)
+        if mmap(aligned, range.len(), access, MapFlags::SHARED | MapFlags::FIXED, file, range.start as u64)
             .is_ok()
         {
-            libc::madvise(aligned, HUGE_PAGE_BYTES, MADV_COLLAPSE);
+            libc::madvise(aligned, range.len(), MADV_COLLAPSE);
         }
         Ok(munmap(reserved, reserved_bytes)?)
     }

@@ -12,15 +12,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use kvfence_core::message::CommitId;
-use kvfence_net::pages::HUGE_PAGE_BYTES;
 use kvfence_net::sync::Mutex;
-use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::clock::{add_duration, read_time_ms};
 use crate::demand::Demand;
 use crate::file::{Header, check_size_limit, open_file, remove_file};
 use crate::layout::{Counter, Layout, get_record_offset};
-use crate::pages::{allocate_pages, collapse_huge_page, free_pages};
+use crate::pages::free_pages;
 use crate::policy::{Priority, compute_priority};
 use crate::record::{Label, Phase, RECORD_BYTES, Record, STATE_OFFSET};
 use crate::settings::Timing;
@@ -215,7 +213,7 @@ impl Table {
         self.update_slot(index, Record { phase: Phase::Stale, deadline_ms, ..record });
     }
 
-    fn claim_for_change(&self, slot: &Slot) -> Option<Slot> {
+    pub(crate) fn claim_for_change(&self, slot: &Slot) -> Option<Slot> {
         let time_ms = read_time_ms();
         // If this process stops, another one must erase the bytes in time.
         let deadline_ms = match slot.record.phase {
@@ -226,44 +224,9 @@ impl Table {
         self.claim_slot(slot, Record { time_ms, deadline_ms, ..record })
     }
 
-    fn finish_change(&self, claim: &Slot, phase: Phase, popularity: u32) {
+    pub(crate) fn finish_change(&self, claim: &Slot, phase: Phase, popularity: u32) {
         if self.reread_slot(claim).is_some() {
             self.update_slot(claim.index, Record { phase, popularity, ..claim.record });
-        }
-    }
-
-    /// Makes slot `index` a free slot with the admission `threshold`. Returns false if it has memory already.
-    pub(crate) fn allocate_slot(&self, index: usize, threshold: u32) -> io::Result<bool> {
-        let slot = self.read_slot(index).ok_or(io::ErrorKind::NotFound)?;
-        if self.update_victims(&slot, read_time_ms()) != UNALLOCATED {
-            return Ok(false);
-        }
-        self.raise_slot_limit(index);
-        // A claim would not report that the file system has no room for its record.
-        let record_offset = get_record_offset(index) as u64;
-        self.file.access(|file| {
-            Ok(fallocate(file, FallocateFlags::KEEP_SIZE, record_offset, RECORD_BYTES as u64)?)
-        })?;
-        let Some(claim) = self.claim_for_change(&slot) else { return Ok(false) };
-        let result = self.file.access(|file| allocate_pages(file, self.layout.get_slot_range(index)));
-        match result {
-            Ok(()) => self.finish_change(&claim, Phase::Free, threshold),
-            Err(_) => _ = self.release_slot(&claim),
-        }
-        result?;
-        self.collapse_shared_page(index);
-        Ok(true)
-    }
-
-    /// Creates the huge page that ends in slot `index` and begins in an earlier one, if all its slots have memory.
-    fn collapse_shared_page(&self, index: usize) {
-        let range = self.layout.get_slot_range(index);
-        let start = range.start - range.start % HUGE_PAGE_BYTES;
-        if (self.layout.data_offset..range.start).contains(&start) && start + HUGE_PAGE_BYTES <= range.end {
-            let first_index = (start - self.layout.data_offset) / self.layout.slot_bytes;
-            if (first_index..index).all(|index| self.victims.lock().has_memory(index)) {
-                _ = self.file.access(|file| collapse_huge_page(file, start));
-            }
         }
     }
 

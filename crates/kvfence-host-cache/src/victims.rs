@@ -98,10 +98,6 @@ impl Victims {
         self.order.range(..(1, 0)).map(|(_, index)| self.groups[*index].free_mask.count_ones() as usize).sum()
     }
 
-    pub(crate) fn has_memory(&self, index: usize) -> bool {
-        self.get_group(index).allocated_mask & get_bit(index) != 0
-    }
-
     /// Returns the first unallocated slot from `start` on, which may lie behind the file's end.
     pub(crate) fn find_unallocated(&self, start: usize) -> usize {
         let mut index = start;

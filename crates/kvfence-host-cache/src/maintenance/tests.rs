@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use kvfence_core::identity::Namespace;
+use kvfence_net::pages::HUGE_PAGE_BYTES;
 
 use super::*;
 use crate::layout::get_record_offset;
@@ -121,9 +122,24 @@ fn process_that_resumes_after_its_reservation_does_not_exceed_the_capacity() {
         let allocate_after_stop = || {
             running.fill_cache();
             assert_eq!(count_allocated_blocks(directory.path()), expected_count);
-            indexes.iter().for_each(|index| _ = stopped.table.allocate_slot(*index, 0).unwrap());
+            stopped.table.allocate_slots(&indexes, &[0; 3]).unwrap();
         };
         stopped.table.run_reserved(&indexes, allocate_after_stop).unwrap();
         assert_eq!(count_allocated_blocks(directory.path()), 31);
     }
+}
+
+#[test]
+fn huge_page_gives_no_memory_to_slots_that_another_process_has_released() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [growing, releasing] = ["a", "a"].map(|name| Process::start(directory.path(), name).table);
+    // The second huge page of the file ends in this slot.
+    let last_index = (2 * HUGE_PAGE_BYTES - growing.layout.data_offset) / BLOCK_BYTES as usize;
+    (0..last_index).for_each(|index| assert_eq!(growing.allocate_slots(&[index], &[0]).unwrap(), 1));
+    for index in last_index - 3..last_index {
+        assert!(releasing.release_slot(&releasing.read_slot(index).unwrap()));
+    }
+    let block_count = count_allocated_blocks(directory.path());
+    growing.allocate_slots(&[last_index], &[0]).unwrap();
+    assert_eq!(count_allocated_blocks(directory.path()), block_count + 1);
 }
