@@ -6,7 +6,7 @@ use kvfence_core::checksum::BlockHasher;
 use kvfence_core::message::Commit;
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
-use kvfence_net::copy::{copy_and_hash, hash_bytes};
+use kvfence_net::copy::{copy_and_hash, copy_streaming, hash_bytes};
 
 use crate::backlog::{Buffer, Candidate, Job};
 use crate::directory::Directory;
@@ -39,7 +39,7 @@ impl Admission {
     /// Appends `bytes`. More bytes than the block has abort the admission.
     pub fn write(&mut self, bytes: &[u8]) {
         if let Some(target) = self.advance(bytes.len()) {
-            target.copy_from_slice(bytes);
+            copy_streaming(target, bytes);
         }
     }
 

@@ -67,13 +67,18 @@ impl Insertion {
     }
 
     /// Appends `bytes`. More bytes than the block has, or a lost claim, abort the insertion.
-    pub fn write(&mut self, mut bytes: &[u8]) {
+    pub fn write(&mut self, bytes: &[u8]) {
+        // If this process stops and the slot is erased, a write gives it memory again.
+        if self.table.clone().run_reserved(&[self.claim.index], || self.write_reserved(bytes)).is_err() {
+            self.written_bytes = None;
+        }
+    }
+
+    fn write_reserved(&mut self, mut bytes: &[u8]) {
         while let Some(start) = self.written_bytes.filter(|_| !bytes.is_empty()) {
             let part;
             (part, bytes) = bytes.split_at(bytes.len().min(PIECE_BYTES - start % PIECE_BYTES));
-            // If this process stops and the slot is erased, the write gives it memory again.
-            let result = self.table.run_reserved(&[self.claim.index], || self.write_piece(start, part));
-            self.written_bytes = result.ok().flatten();
+            self.written_bytes = self.write_piece(start, part);
             let (Some(hasher), end) = (&mut self.hasher, start + part.len()) else { continue };
             hasher.write(part);
             if end % PIECE_BYTES == 0 || end == self.namespace.block_bytes {
