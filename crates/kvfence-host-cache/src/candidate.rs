@@ -6,7 +6,7 @@ use crate::backlog::Candidate;
 use crate::clock::read_time_ms;
 use crate::directory::Directory;
 use crate::insertion::Insertion;
-use crate::policy::Priority;
+use crate::policy::{Priority, compute_replacement_limit};
 use crate::record::{Label, Phase};
 use crate::slot_format::SlotFormat;
 use crate::table::Table;
@@ -38,7 +38,7 @@ impl Candidate {
             return is_working;
         };
         table.record_use();
-        let priority = table.get_priority(&self.record, read_time_ms());
+        let priority = compute_replacement_limit(table.get_priority(&self.record, read_time_ms()));
         let has_victim = table.victims.lock().find_lowest_group(priority).is_some();
         if has_victim || table.demand.may_gain_memory(priority) {
             return true;
@@ -64,7 +64,7 @@ impl Candidate {
             table.invalidate_slot(&slot);
         }
         table.record_use();
-        let priority = table.get_priority(&record, now_ms);
+        let priority = compute_replacement_limit(table.get_priority(&record, now_ms));
         let mut victims = (0..MAX_CLAIM_ATTEMPT_COUNT).map_while(|_| table.find_victim(priority));
         let claim = victims.find_map(|(victim, victim_priority)| {
             let evicted =

@@ -19,6 +19,9 @@ pub(crate) type Priority = u64;
 
 /// Exceeds the priority of every unprotected copy.
 const MIN_PROTECTED_PRIORITY: Priority = 1 << 33;
+/// A copy stays unless it is less popular than a new block by that block's popularity divided by this. A smaller
+/// difference is noise in the counts, or the time since the copy's count was read, and a replacement costs two copies.
+const REPLACEMENT_MARGIN_DIVISOR: Priority = 4;
 /// The dropped blocks that are remembered, as a share of the cache's size.
 const DROPPED_SHARE: f64 = 0.25;
 /// The share of the next victims. It is larger, because it includes the copies whose protection has just ended. With
@@ -47,6 +50,15 @@ pub(crate) fn compute_priority(popularity: u32, protected_until_ms: u64, now_ms:
         MIN_PROTECTED_PRIORITY + protected_until_ms.min(Priority::MAX / 2)
     } else {
         Priority::from(popularity) + 1
+    }
+}
+
+/// Returns the priority below which a new block of `priority` replaces a copy. It exceeds that of a new free slot.
+pub(crate) fn compute_replacement_limit(priority: Priority) -> Priority {
+    if priority < MIN_PROTECTED_PRIORITY {
+        priority - priority / REPLACEMENT_MARGIN_DIVISOR
+    } else {
+        priority
     }
 }
 

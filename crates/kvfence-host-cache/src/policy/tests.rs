@@ -10,7 +10,7 @@ use kvfence_core::time::Timestamp;
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 
-use super::{Margin, Policy, compute_priority};
+use super::{Margin, Policy, compute_priority, compute_replacement_limit};
 use crate::victims::Victims;
 
 const SLOT_COUNT: usize = 8192;
@@ -82,6 +82,7 @@ struct Host {
     indexes: HashMap<(usize, u64), usize>,
     hit_count: u64,
     kept_store_count: u64,
+    replacement_count: u64,
 }
 
 fn hash_block((segment, index): (usize, u64)) -> u64 {
@@ -102,7 +103,16 @@ impl Host {
     fn new(variant: Variant) -> Self {
         let (victims, slots, indexes) = Default::default();
         let policy = Policy::new((SLOT_COUNT * BLOCK_BYTES) as u64);
-        Self { variant, policy, victims, slots, indexes, hit_count: 0, kept_store_count: 0 }
+        Self {
+            variant,
+            policy,
+            victims,
+            slots,
+            indexes,
+            hit_count: 0,
+            kept_store_count: 0,
+            replacement_count: 0,
+        }
     }
 
     fn find_victim(&mut self, limit: u64, now_ms: u64) -> Option<usize> {
@@ -151,11 +161,14 @@ impl Host {
             self.slots.push(block);
             self.slots.len() - 1
         } else {
-            let Some(index) = self.find_victim(block.compute_priority(now_ms), now_ms) else {
+            let Some(index) =
+                self.find_victim(compute_replacement_limit(block.compute_priority(now_ms)), now_ms)
+            else {
                 return self.policy.record_drop(hash_block(id), BLOCK_BYTES);
             };
             self.policy.record_drop(hash_block(self.slots[index].id), BLOCK_BYTES);
             self.indexes.remove(&self.slots[index].id);
+            self.replacement_count += 1;
             index
         };
         self.indexes.insert(id, index);
@@ -365,4 +378,19 @@ fn stores_that_do_not_return_are_not_kept() {
         cluster.run_workload(workload, 300);
         assert_eq!(cluster.hosts[0].kept_store_count, 0, "{workload:?}");
     }
+}
+
+#[test]
+fn steady_popularity_causes_few_replacements() {
+    let (mut cluster, workload) =
+        (Cluster::new(2, RANKINGS), Workload { traffic: ZIPF, sticky_share: 0.0, load: 6 });
+    cluster.run_workload(workload, 300);
+    cluster.hosts[0].replacement_count = 0;
+    cluster.run_workload(workload, 300);
+    // Without a margin, the noise in the counts replaces 40% of the cache in this time.
+    assert!(
+        cluster.hosts[0].replacement_count < SLOT_COUNT as u64 / 20,
+        "{}",
+        cluster.hosts[0].replacement_count
+    );
 }

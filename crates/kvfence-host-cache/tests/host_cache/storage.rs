@@ -1,5 +1,7 @@
 //! Lookup, admission and capacity.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::collections::HashSet;
 use std::time::Duration;
 
@@ -81,7 +83,7 @@ fn overhead_is_below_one_percent() {
 }
 
 #[test]
-fn cache_holds_exactly_the_most_popular_blocks() {
+fn clearly_more_popular_block_replaces_exactly_the_least_popular_copy() {
     let directory = create_directory();
     let cache = open_cache(&create_settings(directory.path(), 8 * MIB));
     // No block is refused and then returns, which would make the cache protect recent ones.
@@ -92,13 +94,25 @@ fn cache_holds_exactly_the_most_popular_blocks() {
         .map(|index| Block::new("a", 4096, 5000 + index, (1 + index * 7919 % 40_000) as u32))
         .collect();
     blocks.iter().for_each(|block| _ = block.try_insert(&cache));
-    blocks.sort_by_key(|block| std::cmp::Reverse(block.commit.popularity));
+    let popularities = Vec::from_iter(blocks.iter().map(|block| block.commit.popularity));
+    blocks.sort_by_key(|block| Reverse(block.commit.popularity));
     let cached_count = blocks.iter().filter(|block| block.confirm(&cache)).count();
     assert!(cached_count >= slot_count && slot_count > 1900, "{cached_count} of {slot_count}");
-    assert!(blocks[..cached_count].iter().all(|block| block.confirm(&cache)));
+    // The same pass over a heap, in which each block replaces the lowest if it exceeds that by a quarter of its own count.
+    let mut expected = BinaryHeap::from(vec![Reverse(0); cached_count]);
+    for popularity in popularities {
+        let mut lowest = expected.peek_mut().unwrap();
+        if lowest.0 < popularity - (popularity + 1) / 4 {
+            lowest.0 = popularity;
+        }
+    }
+    let cached =
+        blocks.iter().filter(|block| block.confirm(&cache)).map(|block| Reverse(block.commit.popularity));
+    let lowest_popularity = expected.peek().unwrap().0;
+    assert!(cached.eq(expected.into_sorted_vec()));
 
-    let lowest_popularity = blocks[cached_count - 1].commit.popularity;
-    assert!(!Block::new("a", 4096, 1, lowest_popularity).try_insert(&cache));
+    assert!(!Block::new("a", 4096, 1, lowest_popularity + lowest_popularity / 4).try_insert(&cache));
+    blocks.retain(|block| block.confirm(&cache));
     blocks[0].commit.popularity = 1;
     assert!(blocks[0].confirm(&cache) && Block::new("a", 4096, 1, 2).try_insert(&cache));
     assert!(!blocks[0].confirm(&cache));
