@@ -351,4 +351,6 @@ pub enum Record {
         node: String,
         span: Span,
     },
+    /// The first hit of some blocks of this tenant must come from a host cache, which has then kept their stores.
+    KeptStores(String),
 }

@@ -216,5 +216,7 @@ fn check_hits(
             report.add_violation(Check::Revalidation, || describe(stale, &problem));
         }
     }
+    *report.kept_store_counts.entry(facts.texts.get(store.tenant).to_owned()).or_default() +=
+        u64::from(hits.kept_positions.count_ones());
     report.rewritten_block_count += u64::from((rewritten & hits.cached_positions).count_ones());
 }

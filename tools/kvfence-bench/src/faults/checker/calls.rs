@@ -11,6 +11,8 @@ use crate::faults::history::{Call, Content, Micros, Move, Operation, Run, Span, 
 
 /// The promised bound on a call's overrun.
 const DEADLINE_SLACK: Micros = 50_000;
+/// See [`Record::KeptStores`](crate::faults::history::Record::KeptStores).
+const MIN_KEPT_STORE_COUNT: u64 = 20;
 
 /// The blocks that an expectation selects, and how many of them count.
 #[derive(Clone, Copy, Default)]
@@ -225,6 +227,12 @@ impl<'a> CallChecker<'a> {
                 let description = format!("{count} blocks {subject} (at least {min_count})");
                 self.report.add_evidence(description, count >= min_count);
             }
+        }
+        for tenant in &facts.kept_store_tenants {
+            let count = self.report.kept_store_counts.get(tenant).copied().unwrap_or(0);
+            let description =
+                format!("{count} kept stores of {tenant} were hits (at least {MIN_KEPT_STORE_COUNT})");
+            self.report.add_evidence(description, count >= MIN_KEPT_STORE_COUNT);
         }
         if self.report.compared_hit_count == 0 {
             self.report.add_violation(Check::Expectation, || "the history has no hit".to_owned());

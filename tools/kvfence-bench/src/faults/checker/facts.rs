@@ -107,6 +107,7 @@ pub struct Facts {
     pub revocation_times: HashMap<u32, Micros>,
     pub expectations: Vec<Expectation>,
     pub min_rewrite_count: Option<u64>,
+    pub kept_store_tenants: Vec<String>,
     pub min_moved_count: Option<u64>,
     pub min_duplicate_count: Option<u64>,
     pub intervals: Vec<Span>,
@@ -170,6 +171,7 @@ impl Facts {
             }
             Record::Revocation { process_id, time } => _ = self.revocation_times.insert(process_id, time),
             Record::MinRewriteCount(count) => self.min_rewrite_count = Some(count),
+            Record::KeptStores(tenant) => self.kept_store_tenants.push(tenant),
             Record::MinMovedCount(count) => self.min_moved_count = Some(count),
             Record::MinDuplicateCount(count) => self.min_duplicate_count = Some(count),
             Record::Usage { time, process, usage, limit } => {

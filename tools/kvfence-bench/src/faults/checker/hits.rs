@@ -42,16 +42,26 @@ pub struct Hits {
     pub positions: u64,
     /// The positions with a hit from a host cache.
     pub cached_positions: u64,
+    /// Those of them without an earlier hit.
+    pub kept_positions: u64,
     pub count: u64,
     times: [HitTimes; MAX_PROMPT_BLOCKS],
 }
 
 impl Hits {
     pub fn new(epoch: TextIndex) -> Self {
-        Self { epoch, positions: 0, cached_positions: 0, count: 0, times: [HitTimes::NONE; _] }
+        Self {
+            epoch,
+            positions: 0,
+            cached_positions: 0,
+            kept_positions: 0,
+            count: 0,
+            times: [HitTimes::NONE; _],
+        }
     }
 
     pub fn add_run(&mut self, restore: &Call, run: &Run, positions: u64, acceptance_time: Micros) {
+        self.kept_positions |= if run.is_cached { positions & !self.positions } else { 0 };
         self.positions |= positions;
         self.cached_positions |= if run.is_cached { positions } else { 0 };
         self.count += u64::from(run.block_count);

@@ -78,6 +78,8 @@ pub struct Report {
     pub cached_hit_count: u64,
     /// Blocks that were committed again on their node after a hit from a host cache.
     pub rewritten_block_count: u64,
+    /// By tenant, the blocks whose first hit came from a host cache.
+    pub kept_store_counts: BTreeMap<String, u64>,
     /// Blocks that were hits on a node to which recorded moves had taken them.
     pub moved_block_count: u64,
     /// The violations of I3 by a hit under another epoch than its put's, to which no recorded moves lead.

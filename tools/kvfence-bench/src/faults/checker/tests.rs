@@ -597,6 +597,18 @@ fn hit_on_a_replaced_commit_violates_revalidation() {
 }
 
 #[test]
+fn only_a_first_hit_from_a_host_cache_counts_as_a_kept_store() {
+    for (is_first_cached, expected_count) in [(true, 2), (false, 0)] {
+        let report = check_variant(|history| {
+            let mut later_restore = create_call(Operation::Restore, 3 * SECOND, Status::Hit);
+            (history.restore.runs[0].is_cached, later_restore.runs[0].is_cached) = (is_first_cached, true);
+            history.records.push(Record::Call(later_restore));
+        });
+        assert_eq!(report.kept_store_counts[TEXTS[0]], expected_count);
+    }
+}
+
+#[test]
 fn expectation_of_cached_hits_ignores_hits_from_nodes() {
     for (is_cached, expected) in [(true, &[][..]), (false, &[Check::Expectation])] {
         assert_violations(expected, |history| {

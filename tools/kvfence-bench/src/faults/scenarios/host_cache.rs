@@ -11,6 +11,7 @@ use rand::Rng;
 use super::millis;
 use crate::faults::content::find_tenant_mark;
 use crate::faults::harness::{HEALTHY_HIT_RATE, Harness};
+use crate::faults::history::Record;
 
 const OTHER_TENANT: &str = "other";
 /// Slots fill a sparse file from its start.
@@ -56,6 +57,7 @@ pub fn damage_host_cache(harness: &mut Harness) -> Result<()> {
         let span = harness.expect_recovery(&format!("{damage:?}"))?;
         harness.expect_both_sources(&format!("after {damage:?}"), span, OTHER_TENANT);
     }
+    harness.history.append(&Record::KeptStores(OTHER_TENANT.into()));
     Ok(())
 }
 

@@ -58,6 +58,7 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     }
     harness.expect_both_sources("beside another tenant", span, &tenant);
     harness.expect_both_sources("beside another tenant", span, OTHER_TENANT);
+    harness.history.append(&Record::KeptStores(OTHER_TENANT.into()));
 
     harness.add_note("retire the secret of the other tenant's token");
     harness.testbed.retire_secret(&secret)?;
@@ -164,6 +165,7 @@ pub fn purge_blocks(harness: &mut Harness) -> Result<()> {
         (blocks.tenant, blocks.min_share) = (Some(OTHER_TENANT.into()), 0.6);
     });
     harness.expect_both_sources("after the purges", span, OTHER_TENANT);
+    harness.history.append(&Record::KeptStores(OTHER_TENANT.into()));
     harness.history.append(&Record::MinRewriteCount(100));
     let purged_count = harness.testbed.connect_directly(2)?.fetch_status()?.counters.purged_blocks;
     harness.require(purged_count > 0, format!("one node purged {purged_count} blocks"));
@@ -188,6 +190,7 @@ pub fn exceed_max_age(harness: &mut Harness) -> Result<()> {
     harness.start_load("writer", &writer)?;
     let span = harness.run_for(MAX_AGE * harness.select_form(3, 10));
     harness.expect_both_sources("within the maximum age", span, EXPIRING_TENANT);
+    harness.history.append(&Record::KeptStores(EXPIRING_TENANT.into()));
     harness.history.append(&Record::MinRewriteCount(100));
     let duplicates = (Operation::Store, &[Status::AlreadyPresent][..]);
     harness.expect_blocks("duplicate puts", span, duplicates, |blocks| {
