@@ -67,8 +67,10 @@ impl Table {
             self.resolve_cell(cell)
                 .is_none_or(|other| self.locate_bucket(&other.record.label) != (offset, cell >> SLOT_BITS))
         };
+        // A search from the first cell would leave the used ones at the front, and read the record of each.
+        let mut positions = (0..BUCKET_CELLS).map(|step| (tag as usize + step) % BUCKET_CELLS);
         if !cells.contains(&new_cell)
-            && let Some(position) = cells.iter().position(is_reusable)
+            && let Some(position) = positions.find(|&position| is_reusable(&cells[position]))
         {
             self.file.write_bytes(offset + position * 4, &new_cell.to_le_bytes());
         }

@@ -42,6 +42,11 @@ impl Demand {
         priority > self.threshold.load(Relaxed)
     }
 
+    /// Whether the next round of allocation has attempts or losses to serve.
+    pub(crate) fn is_pending(&self) -> bool {
+        self.recent_attempt_count.load(Relaxed) > 0 || !self.losses.lock().is_empty()
+    }
+
     /// Whether the file could not grow in the last round of allocation.
     pub(crate) fn is_full(&self) -> bool {
         self.threshold.load(Relaxed) != 0

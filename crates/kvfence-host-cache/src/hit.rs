@@ -8,7 +8,8 @@ use crate::record::{Phase, Record};
 use crate::settings::Timing;
 use crate::table::{Slot, Table};
 
-/// A hit that changes the popularity and the protection time by at most an eighth is not written.
+/// A hit that changes the popularity and the protection time by at most an eighth is not written. While a copy
+/// is protected, its popularity does not rank it.
 const INSIGNIFICANT_CHANGE_DIVISOR: u32 = 8;
 
 /// What a use changes in the record of a copy.
@@ -35,8 +36,9 @@ impl Hit {
             [record, &updated].map(|record| record.protected_until_ms.saturating_sub(now_ms));
         has_expired(record.time_ms, timing.recheck_interval / 2, now_ms)
             || add_duration(updated.deadline_ms, timing.sweep_interval) < record.deadline_ms
-            || updated.popularity.abs_diff(record.popularity)
-                > record.popularity / INSIGNIFICANT_CHANGE_DIVISOR
+            || old_protection_ms == 0
+                && updated.popularity.abs_diff(record.popularity)
+                    > record.popularity / INSIGNIFICANT_CHANGE_DIVISOR
             || new_protection_ms - old_protection_ms
                 > new_protection_ms / u64::from(INSIGNIFICANT_CHANGE_DIVISOR)
     }

@@ -199,7 +199,11 @@ impl Maintenance {
         });
         let limit_bytes = capacities.fold(settings.capacity_bytes, u64::max);
         let file_system = measure_file_system(&settings.directory, self.allocated_bytes);
-        self.memory.take_if(|(_, time)| time.elapsed() >= MEMORY_MEASUREMENT_INTERVAL);
+        // The memory only limits growth, so a full or idle cache needs no new measurement unless it has a shortage.
+        let has_demand = self.tables.iter().any(|table| table.demand.is_pending());
+        self.memory.take_if(|(memory, time)| {
+            time.elapsed() >= MEMORY_MEASUREMENT_INTERVAL && (has_demand || memory.limit_bytes < limit_bytes)
+        });
         let (memory, _) =
             *self.memory.get_or_insert_with(|| (measure_memory(self.allocated_bytes), Instant::now()));
         let mut budget = Budget {

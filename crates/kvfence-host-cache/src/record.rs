@@ -4,6 +4,8 @@
 //! [`STATE_OFFSET`] on, whose checksum also covers the part before it. A change that arrives after another claim
 //! therefore gives a damaged record, whose slot is erased, and never a record that describes other bytes.
 
+use std::cell::RefCell;
+
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
@@ -24,11 +26,22 @@ fn hash_words(words: &[u64]) -> u64 {
 }
 
 /// A tenant chooses its model version, so this hash must be cryptographic.
-pub(crate) fn hash_namespace(namespace: &Namespace) -> u64 {
+fn compute_namespace_hash(namespace: &Namespace) -> u64 {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&namespace.tenant.len().to_le_bytes());
     hasher.update(namespace.tenant.as_bytes()).update(namespace.model_version.as_bytes());
     u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+}
+
+/// Remembers the thread's last result, because all blocks of a call have one namespace.
+pub(crate) fn hash_namespace(namespace: &Namespace) -> u64 {
+    thread_local! {
+        static LAST_HASH: RefCell<Option<(Namespace, u64)>> = const { RefCell::new(None) };
+    }
+    LAST_HASH.with_borrow_mut(|last| {
+        last.take_if(|(last_namespace, _)| last_namespace != namespace);
+        last.get_or_insert_with(|| (namespace.clone(), compute_namespace_hash(namespace))).1
+    })
 }
 
 /// The key, the epoch and the namespace of a copy.
@@ -153,8 +166,13 @@ impl Record {
 
     /// A record with a wrong checksum, which a concurrent write can also cause, is stale and past its deadline.
     pub(crate) fn decode(bytes: &[u8; RECORD_BYTES]) -> Self {
-        let words: [u64; RECORD_WORDS] =
-            std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        let ([fields @ .., checksum], record) = (split_words(bytes), Self::decode_unverified(bytes));
+        if checksum == hash_words(&fields) { record } else { record.mark_damaged() }
+    }
+
+    /// Like [`Self::decode`] without the checksum, which takes most of its time. The result can only rank slots.
+    #[inline]
+    pub(crate) fn decode_unverified(bytes: &[u8; RECORD_BYTES]) -> Self {
         let [
             label @ ..,
             commit_id,
@@ -164,25 +182,34 @@ impl Record {
             deadline_ms,
             protected_until_ms,
             first_digest,
-            checksum,
-        ] = words;
-        let damaged =
-            Self { label: Label(label), commit_id, claim_id, phase: Phase::Stale, ..Self::default() };
+            _,
+        ] = split_words(bytes);
         let phases =
             [Phase::Unallocated, Phase::Free, Phase::Writing, Phase::Valid, Phase::Changing, Phase::Stale];
-        match phases.get(state as u32 as usize) {
-            Some(&phase) if checksum == hash_words(&words[..RECORD_WORDS - 1]) => Self {
-                phase,
-                popularity: (state >> 32) as u32,
-                time_ms,
-                deadline_ms,
-                protected_until_ms,
-                first_digest,
-                ..damaged
-            },
-            _ => damaged,
-        }
+        let (label, popularity, phase) =
+            (Label(label), (state >> 32) as u32, phases.get(state as u32 as usize));
+        let record = Self {
+            label,
+            commit_id,
+            claim_id,
+            phase: phase.copied().unwrap_or_default(),
+            popularity,
+            time_ms,
+            deadline_ms,
+            protected_until_ms,
+            first_digest,
+        };
+        if phase.is_some() { record } else { record.mark_damaged() }
     }
+
+    fn mark_damaged(self) -> Self {
+        let Self { label, commit_id, claim_id, .. } = self;
+        Self { label, commit_id, claim_id, phase: Phase::Stale, ..Self::default() }
+    }
+}
+
+fn split_words(bytes: &[u8; RECORD_BYTES]) -> [u64; RECORD_WORDS] {
+    std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
 }
 
 #[cfg(test)]

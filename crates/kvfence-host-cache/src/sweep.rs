@@ -26,7 +26,7 @@ impl Table {
     /// Erases stale and expired bytes, reclaims abandoned claims, and updates the victims and `margin`. Returns
     /// the number of copies.
     pub(crate) fn sweep(self: &Arc<Self>, is_in_grace_period: bool, margin: &mut Margin) -> u64 {
-        let (now_ms, mut copy_count, mut group_bound) = (read_time_ms(), 0, CLAIMED);
+        let (now_ms, mut copy_count) = (read_time_ms(), 0);
         let last_sweep_ms = self.read_counter(Counter::SweepTime).unwrap_or(0);
         // After a shorter time without clients, each copy has had a recheck or still has time for one.
         if has_expired(last_sweep_ms, self.timing.recheck_interval, now_ms) {
@@ -41,33 +41,38 @@ impl Table {
         let elapsed_ms = now_ms.saturating_sub(last_sweep_ms);
         let mut has_unconfirmed = false;
         self.write_counter(Counter::SweepTime, now_ms);
-        for slot in self.read_slots() {
-            let record = &slot.record;
-            let must_erase = match record.phase {
-                Phase::Unallocated | Phase::Free => false,
-                Phase::Stale => true,
-                _ if record.deadline_ms <= now_ms || is_in_future(record.time_ms, now_ms) => true,
-                Phase::Writing | Phase::Changing => false,
-                Phase::Valid => {
-                    let is_unconfirmed =
-                        has_expired(record.time_ms, self.timing.confirmation_timeout, now_ms);
-                    has_unconfirmed |= is_unconfirmed;
-                    is_unconfirmed && !keeps_unconfirmed
+        let mut must_erase = |record: &Record| match record.phase {
+            Phase::Unallocated | Phase::Free => false,
+            Phase::Stale => true,
+            _ if record.deadline_ms <= now_ms || is_in_future(record.time_ms, now_ms) => true,
+            Phase::Writing | Phase::Changing => false,
+            Phase::Valid => {
+                let is_unconfirmed = has_expired(record.time_ms, self.timing.confirmation_timeout, now_ms);
+                has_unconfirmed |= is_unconfirmed;
+                is_unconfirmed && !keeps_unconfirmed
+            }
+        };
+        for mut slots in self.read_slot_groups() {
+            let (start, is_whole_group, mut group_bound) =
+                (slots[0].index, slots.len() == GROUP_SLOT_COUNT, CLAIMED);
+            for slot in slots.extract_if(.., |slot| must_erase(&slot.record)) {
+                if !self.release_slot(&slot) {
+                    // The slot may be free now.
+                    group_bound = 0;
                 }
-            };
-            if !must_erase {
-                let priority = self.update_victims(&slot, now_ms);
+            }
+            let mut victims = self.victims.lock();
+            for Slot { index, record } in &slots {
+                let priority = self.get_priority(record, now_ms);
+                victims.set_priority(*index, priority);
                 if priority < CLAIMED {
                     margin.add_slot(priority, self.layout.slot_bytes);
                 }
                 group_bound = group_bound.min(priority);
                 copy_count += u64::from(record.phase == Phase::Valid);
-            } else if !self.release_slot(&slot) {
-                // The slot may be free now.
-                group_bound = 0;
             }
-            if (slot.index + 1).is_multiple_of(GROUP_SLOT_COUNT) {
-                self.victims.lock().set_bound(slot.index, std::mem::replace(&mut group_bound, CLAIMED));
+            if is_whole_group {
+                victims.set_bound(start, group_bound);
             }
         }
         if has_unconfirmed && keeps_unconfirmed {
@@ -101,7 +106,7 @@ impl Table {
     }
 
     fn read_copies(self: &Arc<Self>) -> impl Iterator<Item = Slot> + use<> {
-        self.read_slots().filter(|slot| slot.record.phase == Phase::Valid)
+        self.read_slot_groups().flatten().filter(|slot| slot.record.phase == Phase::Valid)
     }
 
     /// Gives the copies of `epochs` the lowest priority, until an owner confirms them.

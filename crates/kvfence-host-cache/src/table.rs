@@ -25,9 +25,6 @@ use crate::settings::Timing;
 use crate::shared_file::SharedFile;
 use crate::victims::{CLAIMED, GROUP_SLOT_COUNT, UNALLOCATED, Victims};
 
-/// The records that a pass over all slots reads at once.
-const BATCH_RECORD_COUNT: usize = 256;
-
 /// A slot with the record that it was seen with.
 #[derive(Clone, Copy)]
 pub(crate) struct Slot {
@@ -116,14 +113,21 @@ impl Table {
         Some(Slot { index, record: Record::decode(&self.file.read_array(get_record_offset(index))?) })
     }
 
-    /// Returns the slots that were ever allocated. Their records may be somewhat older than the iteration's step.
-    pub(crate) fn read_slots(self: &Arc<Self>) -> impl Iterator<Item = Slot> + use<> {
+    /// Returns the slots that were ever allocated, one group of [`Victims`] at a time. Their records may be
+    /// somewhat older than the iteration's step.
+    pub(crate) fn read_slot_groups(self: &Arc<Self>) -> impl Iterator<Item = Vec<Slot>> + use<> {
         let (table, slot_limit) = (self.clone(), self.read_slot_limit());
-        let batches = (0..slot_limit).step_by(BATCH_RECORD_COUNT).map_while(move |start| {
-            let mut records = vec![[0; RECORD_BYTES]; BATCH_RECORD_COUNT.min(slot_limit - start)];
-            table.file.read_bytes(get_record_offset(start), records.as_flattened_mut()).then_some(records)
-        });
-        batches.flatten().enumerate().map(|(index, bytes)| Slot { index, record: Record::decode(&bytes) })
+        (0..slot_limit).step_by(GROUP_SLOT_COUNT).map_while(move |start| {
+            let mut buffer = [[0; RECORD_BYTES]; GROUP_SLOT_COUNT];
+            let records = &mut buffer[..GROUP_SLOT_COUNT.min(slot_limit - start)];
+            table.file.read_bytes(get_record_offset(start), records.as_flattened_mut()).then_some(())?;
+            let slots = records.iter().enumerate();
+            Some(
+                slots
+                    .map(|(offset, bytes)| Slot { index: start + offset, record: Record::decode(bytes) })
+                    .collect(),
+            )
+        })
     }
 
     /// Returns the present state of `slot`, unless it has had another claim since.
@@ -164,12 +168,12 @@ impl Table {
             let (bound, start) = victims.find_lowest_group(limit)?;
             let records = &mut buffer[..GROUP_SLOT_COUNT.min(self.layout.slot_count - start)];
             self.file.read_bytes(get_record_offset(start), records.as_flattened_mut()).then_some(())?;
-            let (now_ms, decode_record) =
-                (read_time_ms(), |index: usize| Record::decode(&records[index - start]));
-            let (priority, index) =
-                victims.update_group(start, |index| self.get_priority(&decode_record(index), now_ms));
+            let now_ms = read_time_ms();
+            let (priority, index) = victims.update_group(start, |index| {
+                self.get_priority(&Record::decode_unverified(&records[index - start]), now_ms)
+            });
             if priority <= bound {
-                return Some((Slot { index, record: decode_record(index) }, priority));
+                return Some((Slot { index, record: Record::decode(&records[index - start]) }, priority));
             }
         }
         None
