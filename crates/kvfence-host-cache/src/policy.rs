@@ -82,6 +82,8 @@ pub(crate) struct Policy {
     /// Decaying sums, whose ratio is the miss rate.
     missed_bytes: f64,
     elapsed_ms: f64,
+    /// The part of `missed_bytes` that is stores.
+    kept_store_bytes: f64,
     updated_at_ms: u64,
 }
 
@@ -112,19 +114,16 @@ impl Policy {
         self.resize_window(self.dropped_blocks.find(hash, byte_count));
     }
 
-    fn expects_store_reuse(&self) -> bool {
-        self.restored_store_bytes > MIN_STORE_REUSE_SHARE * self.stored_bytes
-    }
-
     /// Records a store, and returns whether it counts as a use.
     pub(crate) fn record_store(&mut self, hash: u64, byte_count: usize) -> bool {
-        let is_use = self.expects_store_reuse();
+        let is_use = self.restored_store_bytes > MIN_STORE_REUSE_SHARE * self.stored_bytes;
         let sample_bytes = self.stored_blocks.insert(hash, byte_count);
         let decay = (-sample_bytes / (STORE_HALF_LIFE_SHARE * self.capacity_bytes)).exp2();
         self.stored_bytes = self.stored_bytes * decay + sample_bytes;
         self.restored_store_bytes *= decay;
         if is_use {
             self.missed_bytes += byte_count as f64;
+            self.kept_store_bytes += byte_count as f64;
         }
         is_use
     }
@@ -146,8 +145,9 @@ impl Policy {
         let interval_ms = now_ms.saturating_sub(std::mem::replace(&mut self.updated_at_ms, now_ms)) as f64;
         let interval_ms = interval_ms.min(MISS_RATE_HALF_LIFE_MS);
         self.elapsed_ms += interval_ms;
-        // A new block has no popularity yet, so only protection can keep it until its first restore.
-        if self.expects_store_reuse() {
+        // A new block has no popularity yet, so only protection can keep it until its first restore. That
+        // matters while such blocks are a large part of the newcomers.
+        if self.kept_store_bytes > MIN_STORE_REUSE_SHARE * self.missed_bytes {
             self.window_share = self.window_share.max(MIN_WINDOW_SHARE);
         }
         let window_bytes =
@@ -156,6 +156,7 @@ impl Policy {
             (window_bytes * self.elapsed_ms / self.missed_bytes.max(1.0)).min(MAX_PROTECTION_MS) as u64;
         let decay = (-interval_ms / MISS_RATE_HALF_LIFE_MS).exp2();
         (self.missed_bytes, self.elapsed_ms) = (self.missed_bytes * decay, self.elapsed_ms * decay);
+        self.kept_store_bytes *= decay;
     }
 }
 

@@ -394,3 +394,21 @@ fn steady_popularity_causes_few_replacements() {
         cluster.hosts[0].replacement_count
     );
 }
+
+#[test]
+fn only_kept_stores_open_the_window() {
+    let mut policy = Policy::new((SLOT_COUNT * BLOCK_BYTES) as u64);
+    let compute_protection_end = |policy: &mut Policy, now_ms| {
+        let mut margin = Margin::default();
+        margin.add_slot(1, SLOT_COUNT * BLOCK_BYTES);
+        policy.update(margin, now_ms);
+        policy.compute_protection_end(now_ms)
+    };
+    let list_hashes = |segment| (0..128).map(move |index| hash_block((segment, index)));
+    // A preload that is read afterwards says nothing about recency.
+    assert!(list_hashes(0).all(|hash| !policy.record_store(hash, BLOCK_BYTES)));
+    list_hashes(0).for_each(|hash| policy.record_miss(hash, BLOCK_BYTES));
+    assert_eq!(compute_protection_end(&mut policy, 1000), 0);
+    assert!(list_hashes(1).all(|hash| policy.record_store(hash, BLOCK_BYTES)));
+    assert!(compute_protection_end(&mut policy, 2000) > 2000);
+}
