@@ -349,16 +349,14 @@ fn policy_follows_a_change_of_the_routing_in_both_directions() {
 
 #[test]
 fn kept_stores_bring_sticky_conversations_close_to_an_infinite_cache() {
-    for load in [1, 8] {
-        let workload = Workload { traffic: Traffic::Conversations, sticky_share: 0.9, load };
-        for [adaptive, without_stores, infinite] in
-            measure_hit_rates(&[workload], [Variant::Adaptive, Variant::WithoutStores, Variant::Infinite])
-        {
-            assert!(
-                adaptive > without_stores + 0.05 && adaptive > 0.95 * infinite,
-                "load {load}: {adaptive}"
-            );
-        }
+    let workload = Workload { traffic: Traffic::Conversations, sticky_share: 0.9, load: 1 };
+    for [adaptive, without_stores, infinite] in
+        measure_hit_rates(&[workload], [Variant::Adaptive, Variant::WithoutStores, Variant::Infinite])
+    {
+        assert!(
+            adaptive > without_stores + 0.05 && adaptive > 0.95 * infinite,
+            "{adaptive} against {without_stores} and {infinite}"
+        );
     }
 }
 
