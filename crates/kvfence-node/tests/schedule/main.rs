@@ -580,3 +580,28 @@ fn reader_on_the_same_host_is_not_held_back_by_its_tenants_share_of_the_link() {
     println!("{leading_count} grants, and {control_count} as another tenant");
     assert!(leading_count > control_count * 9 / 10);
 }
+
+/// Between virtual machines one connection carries a fraction of the link, and some hosts are much slower still.
+#[test]
+fn hosts_that_are_slower_than_the_link_do_not_hold_up_the_others() {
+    for (divisor, load) in [(5, 0.2), (5, 0.5), (64, 0.5)] {
+        let mut model = create_measured_model(divisor);
+        model.block_bytes = model.block_bytes.max(BLOCK_BYTES / divisor * 2);
+        let link_rate = model.link_rate;
+        let get_divisor = |host_index: usize| [40.0, 2.0, 5.0, 3.0, 10.0, 5.0, 3.0, 5.0][host_index % 8];
+        model.host_rates = (0..HOST_COUNT).map(|index| (index, link_rate / get_divisor(index))).collect();
+        let gets = model.run(60.0, |model| model.offer_load("acme", 0..CONNECTION_COUNT, load * link_rate));
+        let cut_count = gets.iter().filter(|get| get.decision.block_count < 8).count();
+        let get_time = Duration::from_secs_f64(8.0 * model.block_bytes as f64 / link_rate);
+        let delays = gets.iter().filter(|get| get.decision.block_count == 8).map(|get| {
+            let own_time = get_time.mul_f64(get_divisor(get.connection / CONNECTIONS_PER_HOST));
+            get.get_latency().unwrap_or(Duration::from_secs(1)).saturating_sub(own_time)
+        });
+        let delay_ms = compute_percentile_ms(delays, 90);
+        println!(
+            "1/{divisor} of the link at a load of {load}: {cut_count} of {} gets cut, p90 of the delay {delay_ms:.1} ms",
+            gets.len()
+        );
+        assert!(cut_count * 100 < gets.len() && delay_ms < 50.0);
+    }
+}

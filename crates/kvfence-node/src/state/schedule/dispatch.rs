@@ -88,7 +88,7 @@ impl Scheduler {
         if let (FlowState::Ready, [queue]) = (flow.state, &flow.queues[..])
             && queue.share != ShareId::MOVES
             && queue.byte_count < SMALL_TRANSFER_BYTES
-            && !self.link.is_window_full_without(self.count_background_bytes(), now)
+            && self.has_link_room(flow.lagging_bytes, now)
             && self.get_open_window(flow.host_index, now).is_some()
             && self.get_link_grant_bytes(flow, now).is_some()
         {
@@ -103,6 +103,12 @@ impl Scheduler {
         if self.shares.move_fraction.is_some() { 0 } else { self.move_bytes }
     }
 
+    /// Whether the link's window has room for a flow with `own_lagging_bytes`.
+    fn has_link_room(&self, own_lagging_bytes: u64, now: Timestamp) -> bool {
+        let ignored_bytes = self.count_background_bytes() + self.lagging_bytes - own_lagging_bytes;
+        !self.link.is_window_full_without(ignored_bytes, now)
+    }
+
     /// A grant that resumes needs only its thread. A new one also needs room in the windows.
     fn choose_connection(&self, now: Timestamp) -> Option<Choice> {
         let idle_threads = self.threads.iter().filter(|thread| thread.running.is_none());
@@ -112,7 +118,7 @@ impl Scheduler {
             let virtual_bytes = self.shares.get_virtual_bytes(flow.charged_share?);
             Some(Choice { virtual_bytes, transfer: grant.transfer, connection })
         });
-        if self.link.is_window_full_without(self.count_background_bytes(), now) {
+        if !self.has_link_room(0, now) {
             return resuming.min();
         }
         let may_move = !self.link.is_window_full(now);
@@ -172,7 +178,10 @@ impl Scheduler {
         let may_send = |candidate: &&Candidate| !is_leading || self.hosts[candidate.host_index].is_same_host;
         for &Candidate { transfer, connection, host_index, .. } in candidates.iter().filter(may_send) {
             if full_host_index != Some(host_index) && self.get_open_window(host_index, now).is_some() {
-                if self.get_link_grant_bytes(&self.flows[connection], now).is_some() {
+                let flow = &self.flows[connection];
+                if self.has_link_room(flow.lagging_bytes, now)
+                    && self.get_link_grant_bytes(flow, now).is_some()
+                {
                     return Some(Choice { virtual_bytes, transfer, connection });
                 }
             } else {

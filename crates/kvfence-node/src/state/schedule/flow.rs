@@ -65,6 +65,8 @@ pub(super) struct Flow {
     pub(super) counted_bytes: u64,
     /// Those of them that are moves on the link.
     pub(super) counted_move_bytes: u64,
+    /// The others of them that may be waiting for the reader's route. They close the link's window only for this flow.
+    pub(super) lagging_bytes: u64,
     pub(super) progress_at: Timestamp,
     /// When the next report is due; `None` if no payload is in flight.
     pub(super) report_at: Option<Timestamp>,
@@ -89,6 +91,7 @@ impl Flow {
             is_sending: false,
             counted_bytes: 0,
             counted_move_bytes: 0,
+            lagging_bytes: 0,
             progress_at: Timestamp::ZERO,
             report_at: None,
             is_listed: false,
@@ -100,6 +103,10 @@ impl Flow {
 
     pub(super) fn in_flight_bytes(&self) -> u64 {
         self.in_flight_bytes
+    }
+
+    pub(super) fn get_oldest_grant_time(&self) -> Option<Timestamp> {
+        self.grants.front().map(|grant| grant.granted_at)
     }
 
     pub(super) fn push_transfer(&mut self, share: ShareId, transfer: Transfer) {

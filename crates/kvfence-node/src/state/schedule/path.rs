@@ -27,6 +27,10 @@ const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
 /// Acknowledgements share the incoming link with uploads. Both directions of a link are equally fast, so a delay at
 /// less than this share of the uploads' rate is taken for their queue.
 const MIN_UPLOAD_RATE_SHARE: f64 = 0.8;
+/// Payload is late after this many target latencies. A path's own queue delays none as long.
+const LATE_FACTOR: u32 = 2;
+/// It takes this many hosts with late payload to close the window for all others.
+const LATE_HOST_COUNT: u64 = 8;
 /// The weight of one interval in the mean rate.
 const MEAN_RATE_WEIGHT: f64 = 0.2;
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
@@ -138,6 +142,15 @@ impl Path {
         self.in_flight_bytes - ignored_bytes >= self.get_window_bytes(now)
     }
 
+    /// Returns the most bytes of one host that close the window for other hosts, if the oldest is from `granted_at`.
+    ///
+    /// Late payload waits either for this path or for the host's own route, and only another host's payload shows which.
+    /// If one slow host could hold the window, its rate would be the only evidence of the path's.
+    pub(super) fn get_host_limit(&self, granted_at: Timestamp, now: Timestamp) -> u64 {
+        let is_late = now > granted_at + self.compute_target_latency() * LATE_FACTOR;
+        if is_late { self.get_window_bytes(now) / LATE_HOST_COUNT } else { u64::MAX }
+    }
+
     pub(super) fn add_backlogged_host(&mut self) {
         self.backlogged_host_count += 1;
     }
@@ -155,9 +168,9 @@ impl Path {
         }
     }
 
-    /// A path that hosts share needs the backlog of two, because one may be limited by its own link.
+    /// Fewer hosts may each be limited by their own route.
     fn lacks_demand(&self) -> bool {
-        self.backlogged_host_count < self.min_host_count.min(2)
+        self.backlogged_host_count < self.min_host_count
     }
 
     /// Replaces one connection's `previous_bytes` in flight by `byte_count`.
