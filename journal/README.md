@@ -8,6 +8,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 
 | Entry | Question |
 |---|---|
+| [Where the time goes](where-the-time-goes.md) | How far is the main job from its limit, on one machine and on 148? |
 | [Data path](data-path.md) | How do verified bytes get from a node to the caller at the lowest cost? |
 | [Client CPU](client-cpu.md) | How near is the client to the least CPU time for a block of 2 MiB? |
 | [Arena](arena.md) | How do mixed block sizes share a hard memory limit, and how are they purged and erased? |

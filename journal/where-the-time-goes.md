@@ -4,3 +4,77 @@
 
 One machine runs 48 nodes and 400 clients only with all bytes divided by 64, which hides the CPU time of copies. With blocks of 2 MiB on 148 separate machines:
 what share of the peak do they carry, what limits it, and which machines are last? Three machines first measure what a machine's network carries, to size that run.
+
+## The main job on 148 machines, at ed770e7e
+
+48 nodes with 5 cores and 16 GiB, and 100 hosts with 6 cores and 4 clients each: `tellwick` with 2,000 prompts and blocks of 2 MiB, seed 6101. Each cell is one run.
+
+**The counts and the bytes are full size, and the load is not.** These are virtual machines whose traffic passes a software tunnel on one core. With iperf3 from all hosts at once,
+a node sends 0.61 GB/s (at most 0.95), a fifth of the 25 Gbit/s that the target assumes. All 48 carry 29.4 GB/s, which is 0.54 of the peak. The timeout is therefore 8 s instead of 1 s.
+The machines differ in speed, and the hypervisor takes up to 3.7 cores from some.
+
+```sh
+kvfence-bench replay --workload tellwick --seed 6101 --shard INDEX/100 --deadline 8s --verify sampled --rate 4500 --duration 20s --start-at TIME
+python3 tools/measurements/measure_machines.py record --interface INTERFACE    # on each machine; then `summarize`
+```
+
+| Phase | Limit, and how it was counted | Half | 90% | Last, or slowest 1% | Hit rate (0.867 at best) | Where the time went, for the median machine | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| 48 nodes start | 7.1 s: the fastest node's 35.5 CPU s on 5 cores | 10.5 s | 12.9 s | 14.7 s | | 73% computing, nearly all in the kernel, for the first touch of 16 GiB | Slower machines: 56 to 62 CPU s for the same work, or a stolen core |
+| 100 hosts store the prompts, about 336 GB | 11.4 s at 29.4 GB/s | 28.8 s | 30.3 s | 30.8 s | | 3 s for the generator's buffers. Then a host sends 0.12 GB/s with 85% of its cores idle, and retransmits 320 packets a second: it waits for lossy tunnels. | No tail. memcached: 34.1, 36.8, 37.3 s |
+| Restores at 0.05 of the peak | 0.28 s for 80 blocks at 0.61 GB/s; 0.44 s for 128 | 0.77 s | 2.4 s | 4.1 s | **0.75** | Nodes: 7% of their link, 1.3% of their cores in kvfence, no disk. They wait for their own window. | One slow connection on a node, [below](#one-slow-connection-held-a-nodes-link) |
+| memcached | | 0.61 s | 1.2 s | 1.9 s | 0.86 | 9% of the link | |
+| At 0.15 | The same | 0.95 s | 2.3 s | 4.8 s | **0.64** | 21% of the link, 2.5% of the cores; 41% of the restores end as `overloaded` | The same. The busiest node sends 1.8 times the mean. |
+| memcached | | 1.5 s | 4.8 s | 7.3 s | 0.86 | 28% of the link | Not measured |
+| At 0.25 | The same | 0.89 s | 2.3 s | 3.7 s | **0.47** | 28% of the link, 3.6% of the cores | The same |
+| memcached | | 1.7 s | 5.8 s | 8.0 s | 0.85 | 49% of the link | 8% reach the timeout |
+| At 0.25, with host caches after 60 s | | 0.59 s | 1.4 s | 2.4 s | **0.73** | 22% of the link; the caches serve 37% | The same |
+
+No hit was wrong, and no call was late. **The machines mostly waited,** so the coordination had to change, and not the work.
+
+## The full request rate on one machine, at ed770e7e
+
+`kvfence-bench links --seed 5001` on 32 idle cores, with the bytes and link rates divided by 64. A restore of 80 blocks needs 13 ms on a host's link, and one of 128 needs 21 ms.
+Hosts' links have a burst allowance, so single restores can be a little faster.
+
+| System | Highest load | Limit | p50, p99 at load 1 | At the highest load: busiest link, mean, CPUs | What ends it |
+|---|---|---|---|---|---|
+| memcached | 1.95 | 2.61, balanced links | 12, 30 ms | 0.92, 0.76, 0.26 | One node has more work |
+| No host caches | 1.44 | 2.61 | 20, 52 ms | 0.98, 0.57, 0.28 | One node has 1.7 times the work |
+| Host caches, warmed for 120 s | 5.13 | 6.2, with their 57% of the hits | 6, 31 ms | 0.98, 0.87, 0.79 | Links and CPUs are both nearly full |
+
+At 5.39 a node measured a rate of zero and announced the largest possible wait. Adding a round trip to it panicked, and restarted, the state machines of dozens of clients. Clients now bound a wait when they decode it.
+
+## One slow connection held a node's link
+
+The nodes' estimates of their own link swung between 14 and 730 MB/s within seconds, and they announced waits of up to 6 s.
+
+**The wrong guess was jitter:** that stalls of the virtual machines looked like a queue. These variants ran one after another on the same cluster, for 16 s each:
+
+| Variant | Load | Hit rate | Restores that end as `overloaded` | p50, p99 |
+|---|---|---|---|---|
+| Unchanged | 0.15 | 0.64 | 35% | 0.82, 3.1 s |
+| The target latency includes the longest recent gap between acknowledgements, up to 50 ms | 0.15 | 0.73 | 23% | 0.81, 3.0 s |
+| The rate is the median of 25 intervals instead of 5 | 0.15 | 0.67 | 30% | 1.3, 5.8 s |
+| Both | 0.15 | 0.74 | 18% | 1.0, 3.3 s |
+| No window at all | 0.15 | 0.85 | 0.3% | 0.74, 2.9 s |
+| Both, with gaps up to 100 ms | 0.25 | 0.64 | 33% | 1.0, 3.3 s |
+| No window at all | 0.25 | 0.81 | 0.5% | 1.2, 4.0 s |
+
+A log of each acknowledgement showed the cause. One connection delivered 10 MB/s and had 3 MB in flight, which filled the link's window. It was then the only sender, so its latency was the
+lowest and its rate was the link's. The window shrank from 12 MB to 64 KiB within 330 ms, and no other host could send and correct that. The tests had slow hosts only with a lasting backlog, which gives a host its own window first.
+
+The scheduler's model reproduces it when every host is 2 to 40 times slower than the link. A node without any window loses the order of gets and the tenants' shares, so the rule changed instead:
+**payload that is late closes the window for its own connection, but for others by at most an eighth for each host.** The next host's payload then shows whether the link or the route is slow.
+
+| Rule, in the model | Gets cut at loads of 0.2, 0.5, and 0.5 with a narrower link | p90 of the added delay |
+|---|---|---|
+| Unchanged | 30, 43, 46% | 365 to 528 ms |
+| Late after 2 target latencies; a host counts for a quarter | 0.7, 0.6, 4.0% | 16 to 101 ms |
+| For an eighth | 0.1, 0.5, 1.5% | 12 to 31 ms |
+| **And the link's rate needs the backlog of 3 hosts instead of 2** | 0.1, 0.2, 0.2% | 9 to 30 ms |
+| And payload that a later grant has passed counts for nothing | 0.1, 0.2, 0.04% | 8 to 26 ms |
+| For a sixteenth, or late after 1.5 latencies | Similar | Each fails another test of the model |
+
+Counting nothing was left out: the kernel shares a full link by socket, so every connection can be passed, and their number would have no bound.
+Three slow hosts alone still look like a slow link. The estimate then falls to their sum until another host's payload raises it.
