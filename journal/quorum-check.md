@@ -105,7 +105,7 @@ By reading and by mutations, without real processes. No stale hit was found.
 | Replacement | fails | passes | passes | passes | fails |
 | Now | fails | fails | fails | fails | fails |
 
-A barrier that ignores the other members fails three tests. The membership tests of `kvfence-core` still pass if `compute_progress` accepts an outdated ring, so that condition rests on the reading.
+A barrier that ignores the other members fails three tests. The membership tests of `kvfence-core` still pass if `compute_progress` accepts an outdated ring, so that condition rested on the reading until `outdated_ring_gives_no_progress_although_all_of_its_heartbeats_are_current`.
 
 ## Dropped purges in the store
 
@@ -115,8 +115,8 @@ Only a store that cannot be restored has it. On any other, a restart of all node
 With 4,096 scopes the value has about 70 KB (calculated), which exceeded a coordinator's limit of 64 KiB and would have blocked every later purge. The in-memory tests have no such limit. Members may now send 256 KiB, and a test builds the largest append.
 One key for each scope would write less, but needs a second eviction rule and 4,096 of a coordinator's 8,192 keys.
 
-## A former member on a copy of the store: not fixed
+## A former member on a copy of the store
 
-A process would have to keep the addresses of the ended generation's members, and ask each for its generation before it completes a purge. One that serves in another generation would delay the purge, with a new `PurgeWaitCause`.
+This check left it open, and [a later change](second-ring.md) fixed it. A process would have to keep the addresses of the ended generation's members, and ask each for its generation before it completes a purge. One that serves in another generation would delay the purge, with a new `PurgeWaitCause`.
 Joiners must inherit the list, because any member can complete a purge, so it belongs in the new generation's keys. It also needs a rule that ends an entry: an unreachable address is a crashed node or a partition, and a reachable one can belong to another cluster by now.
 That is a new peer request, a new record and a new wait in the membership model. A check by only the surviving processes would pass the test, and fail again after one join.

@@ -49,7 +49,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Nodes with different secrets have formed separate rings.
+          summary: Nodes with different secrets or membership stores have formed separate rings.
 
       - alert: KvfenceSecretConflict
         expr: kvfence_membership_secret_conflict == 1

@@ -194,7 +194,7 @@ tests:
         eval_time: 8m
         exp_alerts:
           - exp_labels: {severity: critical, job: kvfence}
-            exp_annotations: {summary: "Nodes with different secrets have formed separate rings."}
+            exp_annotations: {summary: "Nodes with different secrets or membership stores have formed separate rings."}
 
   - name: KvfenceSecretConflict
     interval: 1m

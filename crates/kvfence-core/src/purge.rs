@@ -60,16 +60,27 @@ pub enum PurgeWaitCause {
     /// The ring has no witness: after a first start or an outage, nodes that the membership store does not list may
     /// serve until their outage limit.
     HiddenNodes,
+    /// Former members serve in a ring on another membership store. The wait lasts while they do, and `remaining` counts
+    /// from their last answer.
+    SecondRing,
 }
 
 impl fmt::Display for PurgeWait {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "it needs about {} s more, because ", self.remaining.as_millis().div_ceil(1000))?;
+        let seconds = self.remaining.as_millis().div_ceil(1000);
+        if self.cause != PurgeWaitCause::SecondRing {
+            write!(formatter, "it needs about {seconds} s more, because ")?;
+        }
         match self.cause {
             PurgeWaitCause::Leases => formatter.write_str("leases from before it are still running"),
             PurgeWaitCause::LostMembers { member_count } => write!(
                 formatter,
                 "lost members ({member_count}) may serve clients until their --outage-limit has passed"
+            ),
+            PurgeWaitCause::SecondRing => write!(
+                formatter,
+                "it cannot complete while former members serve in a second ring on another membership store, and for \
+                 about {seconds} s after their last answer; the nodes' logs name their addresses"
             ),
             PurgeWaitCause::HiddenNodes => formatter.write_str(
                 "the membership store is new or was unreachable, and nodes that it does not list may serve \

@@ -22,7 +22,7 @@ use crate::fingerprints::derive_fingerprints;
 use crate::hooks::NodeHooks;
 use crate::logging::{SecretLog, log_changes};
 use crate::old_ring::OldRingMonitor;
-use crate::peers::{call_peer, check_address};
+use crate::peers::{ask_former_member, call_peer, check_address};
 use crate::store::StoreClient;
 use crate::wall_clock::WallClockHistory;
 
@@ -216,6 +216,9 @@ impl Driver {
             Output::CallPeer(call @ PeerCall { request: PeerRequest::CheckAddress { .. }, .. }) => {
                 self.start_address_check(call);
             }
+            Output::CallPeer(call @ PeerCall { request: PeerRequest::GetLease { .. }, .. }) => {
+                self.start_lease_inquiry(call);
+            }
             Output::CallPeer(call) => self.start_peer_call(call),
             Output::BeginEpoch(epoch, history) => {
                 tracing::info!(%epoch, "joined the ring");
@@ -259,6 +262,11 @@ impl Driver {
                 "no peer can reach this node at its advertised address, so it leaves the ring until one can; \
                  check --advertise and the firewall"
             ),
+            Output::ReportSecondRing(address) => tracing::error!(
+                ?address,
+                "a former member serves in a second ring on another membership store, so no purge completes; give all \
+                 nodes the same --membership, or each cluster its own --cluster-name"
+            ),
             Output::FinishPurge(id, result) => self.finish_purge(id, result),
         }
     }
@@ -287,6 +295,15 @@ impl Driver {
             (self.security.borrow().clone(), self.timing.address_check_interval());
         self.tasks.spawn(async move {
             let result = timeout(check_timeout, check_address(&call, &security)).await.context("no answer");
+            Completion::PeerCall(call, result.and_then(|reply| Ok((reply?, None))))
+        });
+    }
+
+    fn start_lease_inquiry(&mut self, call: PeerCall) {
+        let (security, request_timeout) = (self.security.borrow().clone(), self.timing.request_timeout());
+        self.tasks.spawn(async move {
+            let result =
+                timeout(request_timeout, ask_former_member(&call, &security)).await.context("no answer");
             Completion::PeerCall(call, result.and_then(|reply| Ok((reply?, None))))
         });
     }

@@ -41,8 +41,8 @@ pub(crate) fn log_changes(previous: &Statistics, current: &Statistics) {
     }
     if current.has_larger_ring && !previous.has_larger_ring {
         tracing::error!(
-            "the node is not ready, because a larger ring with another secret has the same cluster name; check \
-             --secret-file, or give each cluster on this etcd its own --cluster-name"
+            "the node is not ready, because a larger ring with another secret or store has the same cluster name; check \
+             --secret-file and --membership, or give each cluster on this etcd its own --cluster-name"
         );
     }
 }

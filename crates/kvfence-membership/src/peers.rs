@@ -30,6 +30,17 @@ pub(crate) async fn check_address(call: &PeerCall, security: &ClientSecurity) ->
     }
 }
 
+/// Performs `call` at a former member's address, which may belong to another cluster by now.
+pub(crate) async fn ask_former_member(
+    call: &PeerCall,
+    security: &ClientSecurity,
+) -> Result<PeerReply, NetError> {
+    match call_peer(call, None, security).await {
+        Err(NetError::Refused(HandshakeRefusal::ClusterMismatch { .. })) => Ok(PeerReply::Absent),
+        result => result.map(|(reply, _)| reply),
+    }
+}
+
 async fn exchange_messages(connection: &mut Connection, call: &PeerCall) -> Result<PeerReply, NetError> {
     match connection.call::<Response>(&Request::Peer(call.request.clone())).await?.reply {
         Reply::Peer(reply) => Ok(reply),

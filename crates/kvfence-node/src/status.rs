@@ -74,8 +74,10 @@ declare_status! {
         is_witness: bool => Gauge("membership_witness"),
         /// Silent nodes that have lost their names, and may serve until their outage limit.
         lost_member_count: u64 => Gauge("ring_lost_members"),
-        /// Rings with other secrets that send heartbeats under the cluster name.
+        /// Rings with other secrets, or on other membership stores, that send heartbeats under the cluster name.
         foreign_ring_count: u64 => Gauge("membership_foreign_rings"),
+        /// Whether one of those is on another membership store, so that no purge completes.
+        has_second_store: bool => Gauge("membership_second_store"),
         /// Whether one of those is larger than the node's ring, or is older and as large.
         has_larger_ring: bool => Gauge("membership_larger_ring"),
         /// Whether one of the node's secrets belongs to one of those rings.

@@ -44,7 +44,8 @@ pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
     let purge = call.run(&config, |wait| {
         let is_reported = last_report.is_some_and(|(last, reported_at)| {
             last.cause == wait.cause
-                && reported_at.elapsed() + wait.remaining <= last.remaining + ESTIMATE_TOLERANCE
+                && (wait.cause == PurgeWaitCause::SecondRing
+                    || reported_at.elapsed() + wait.remaining <= last.remaining + ESTIMATE_TOLERANCE)
         });
         if !is_reported {
             last_report = Some((wait, Instant::now()));
@@ -72,6 +73,9 @@ fn report_wait(wait: PurgeWait) {
     let remedy = match wait.cause {
         PurgeWaitCause::Leases => return,
         PurgeWaitCause::LostMembers { .. } => "If those nodes have stopped",
+        PurgeWaitCause::SecondRing => {
+            "Give those nodes this ring's --membership, or another --cluster-name. If you stop them instead"
+        }
         PurgeWaitCause::HiddenNodes => "If `kvfence status` lists every node that is running",
     };
     _ = writeln!(

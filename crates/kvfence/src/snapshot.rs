@@ -150,7 +150,10 @@ pub fn list_warnings(ring: &Ring, snapshots: &[MemberSnapshot]) -> Vec<String> {
         (foreign_count > 0).then(|| {
             let has_larger_ring = count_members(|status| status.has_larger_ring) > 0;
             let effect = if has_larger_ring { "This ring is not the largest, so its nodes are not ready" } else { "Their nodes are not ready" };
-            format!("Rings with another secret have this cluster's name: {foreign_count}. {effect}; check each node's --secret-file.")
+            match count_members(|status| status.has_second_store) {
+                0 => format!("Rings with another secret have this cluster's name: {foreign_count}. {effect}; check each node's --secret-file."),
+                _ => format!("Former members serve in a second ring on another membership store, so no purge completes. {effect}; check each node's --membership."),
+            }
         }),
         (conflict_count > 0).then(|| format!("{conflict_count} of {member_count} members do not accept one of their secrets, because another ring has it.")),
         (outage_count > 0).then(|| format!("{outage_count} of {member_count} members cannot reach the membership store, and serve until their --outage-limit at most.")),

@@ -60,6 +60,8 @@ pub enum Output {
     SetLinkedFingerprints(Vec<Fingerprint>),
     /// Tell the operator that the node leaves, because no peer can reach its address.
     ReportUnreachable(AddressReport),
+    /// Tell the operator that the node at this address serves in a ring on another store.
+    ReportSecondRing(Arc<str>),
     /// Answer the call that `start_purge` started with this id.
     FinishPurge(u64, Result<PurgeReply, PurgeError>),
 }
@@ -124,8 +126,10 @@ pub struct Statistics {
     pub is_witness: bool,
     /// Silent nodes that have lost their names, and may serve until their outage limit.
     pub lost_member_count: u64,
-    /// Rings with other secrets that send heartbeats under the cluster name.
+    /// Rings with other secrets, or on other stores, that send heartbeats under the cluster name.
     pub foreign_ring_count: u64,
+    /// Whether one of those is on another store, so that no purge completes.
+    pub has_second_store: bool,
     /// Whether one of those is larger than the node's ring, or is older and as large. The members of its own ring that share
     /// no secret with the node count as such a ring.
     pub has_larger_ring: bool,

@@ -31,6 +31,9 @@ pub(super) const COMPACTION: &str = "ring/compaction";
 pub(super) const HEARTBEATS: &str = "heartbeats/";
 pub(super) const REPORTS: &str = "unreachable/";
 pub(super) const PROGRESS: &str = "progress";
+/// Followed by the address of a node that has left the ring, as is [`SIGHTINGS`].
+pub(super) const FORMER_MEMBERS: &str = "former-members/";
+pub(super) const SIGHTINGS: &str = "sightings/";
 /// Holds the position of the last purge, on which an append is conditional.
 pub(super) const LAST_PURGE: &str = "last-purge";
 /// Followed by a sequence number, as is [`COMPLETIONS`].
@@ -59,6 +62,10 @@ impl RingKeys {
 
     pub fn format_member_key(&self, name: &str) -> String {
         [&self.prefix, MEMBERS, name].concat()
+    }
+
+    pub fn format_address_key(&self, kind: &str, address: &str) -> String {
+        [&self.prefix, kind, address].concat()
     }
 
     /// Such keys sort by `number`.

@@ -59,6 +59,11 @@ impl LeaseKeeper {
         self.renewed_at + subtract_drift_margin(self.timing.member_timeout)
     }
 
+    /// Returns a time after which the lease has ended, unless another heartbeat is acknowledged.
+    pub fn get_limit_time(&self) -> Timestamp {
+        self.renewed_at + self.timing.outage_limit.max(MAX_MEMBER_TIMEOUT)
+    }
+
     /// Records that a heartbeat with `members` as the removers is sent, and returns their incarnations.
     pub fn propose_removers(&mut self, members: &[Member]) -> Vec<u64> {
         let removers = Vec::from_iter(members.iter().map(|member| member.epoch.incarnation));

@@ -4,6 +4,7 @@
 //! out its [`Output`]s in order.
 
 mod directory;
+mod former_members;
 mod interface;
 mod keys;
 mod lease_keeper;
@@ -32,7 +33,7 @@ mod witness;
 
 pub use interface::{Config, Output, Phase, PurgeError, Statistics};
 pub use machine::Machine;
-pub use peer::{Deposit, PeerCall, PeerReply, PeerRequest, RestartKey};
+pub use peer::{Deposit, LeaseReport, PeerCall, PeerReply, PeerRequest, RestartKey};
 pub use promise::{find_quorum_time, get_vote_quorum};
 pub use purge_history::{CompletionAges, MAX_RETAINED_PURGE_COUNT, PurgeHistory};
 pub use records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};

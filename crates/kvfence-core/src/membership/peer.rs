@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::purge_history::CompletionAges;
+use super::records::Sighting;
 use crate::ring::{Epoch, Generation};
 use crate::time::Timestamp;
 
@@ -29,6 +30,15 @@ pub struct Deposit {
     pub(super) clock: Timestamp,
     /// The longest time for which the checker keeps the key.
     pub(super) timeout: Duration,
+}
+
+/// A running lease, as its node describes it to a ring that it may have left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseReport {
+    pub(super) epoch: Epoch,
+    pub(super) remaining: Duration,
+    /// What the receiver stores if its store does not list the epoch.
+    pub(super) sighting: Sighting,
 }
 
 /// A message from one node to another.
@@ -70,6 +80,11 @@ pub enum PeerRequest {
         /// The sender's epoch.
         claimant: Epoch,
     },
+    /// Asks a former member for [`PeerReply::Lease`].
+    GetLease {
+        /// The sender's address, which the receiver's ring asks in turn unless it is a member's.
+        address: Arc<str>,
+    },
 }
 
 /// The answer to a [`PeerRequest`].
@@ -80,7 +95,8 @@ pub enum PeerReply {
     /// The remover gives no promise, or the peer has no lease or no key. A driver also reports this when the peer refuses the handshake of an address
     /// check, as it may during a rotation of credentials.
     Declined,
-    /// The process at the checked address does not have the incarnation.
+    /// The process at the checked address does not have the incarnation. A driver also reports this when a former
+    /// member's address belongs to a cluster of another name.
     Absent,
     /// The checked address leads to the member.
     Reached {
@@ -100,8 +116,16 @@ pub enum PeerReply {
         /// The highest reading that the depositor's clock could have now.
         clock: Timestamp,
     },
-    /// The peer has the key, and has yet to read the claimant's record.
+    /// The peer has the key, and has yet to read the claimant's record. Or it has no lease to report, but clients may
+    /// still accept replies of its last one.
     Postponed,
+    /// The answer to [`PeerRequest::GetLease`].
+    Lease {
+        /// The peer's lease, if it has one.
+        lease: Option<LeaseReport>,
+        /// The addresses of the peer's successors.
+        addresses: Vec<Arc<str>>,
+    },
 }
 
 /// A request that the driver sends and then passes back with its reply.

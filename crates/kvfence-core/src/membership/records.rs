@@ -115,6 +115,15 @@ pub(super) struct Summary {
     pub create_revision: u64,
 }
 
+/// A node that has a lease which the store does not list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Sighting {
+    /// The time for which the node can serve without another heartbeat.
+    pub limit: Duration,
+    /// The node's ring, if its lease rests on a heartbeat, so that it has a store.
+    pub ring: Option<(Generation, Summary)>,
+}
+
 /// The blocks that a purge removes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PurgeScope {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::former_members::put_address;
 use super::keys::{self, RingKeys};
 use super::records::{
     FormatError, LostRegistration, Registration, Settings, Stage, Stored, bump_member_version, bump_version,
@@ -36,7 +37,7 @@ impl Record<'_> {
     /// for `is_vote`.
     pub fn build_deletion(&self, keys: &RingKeys, is_vote: bool, nonce: u64) -> Transaction {
         let mut writes = delete_incarnation(keys, self.registration.incarnation, is_vote);
-        writes.push(delete_key(self.entry.key.clone()));
+        writes.extend([delete_key(self.entry.key.clone()), put_address(keys, &self.registration.address)]);
         match self.is_lost {
             true => writes.push(bump_version(keys, nonce)),
             false => writes.extend(bump_member_version(keys, nonce)),

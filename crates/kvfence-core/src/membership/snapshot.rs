@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::keys::{self, LINK_PREFIX, RingKeys, SUMMARY_PREFIX};
 use super::records::{
     AddressReport, DroppedPurges, Fingerprint, FormatError, Heartbeat, LostRegistration, Progress,
-    PurgeRecord, Registration, Settings, Stored, Summary, decode_value,
+    PurgeRecord, Registration, Settings, Sighting, Stored, Summary, decode_value,
 };
 use super::store::Entry;
 use crate::ring::Generation;
@@ -26,6 +26,9 @@ pub(super) struct Snapshot {
     pub heartbeats: BTreeMap<u64, Stored<Heartbeat>>,
     pub address_report: Option<AddressReport>,
     pub progress: Progress,
+    /// The revision of each address.
+    pub former_members: BTreeMap<Arc<str>, u64>,
+    pub sightings: BTreeMap<Arc<str>, Stored<Sighting>>,
     /// In the order of the log.
     pub purges: Vec<Stored<PurgeRecord>>,
     pub dropped_purges: Option<DroppedPurges>,
@@ -71,6 +74,13 @@ impl Snapshot {
             }
             _ if suffix.starts_with(keys::HEARTBEATS) => {
                 self.heartbeats.insert(parse_number(keys::HEARTBEATS)?, Stored::decode(entry)?);
+            }
+            _ if suffix.starts_with(keys::FORMER_MEMBERS) => {
+                self.former_members
+                    .insert(suffix[keys::FORMER_MEMBERS.len()..].into(), entry.modify_revision);
+            }
+            _ if suffix.starts_with(keys::SIGHTINGS) => {
+                self.sightings.insert(suffix[keys::SIGHTINGS.len()..].into(), Stored::decode(entry)?);
             }
             _ if suffix.starts_with(keys::LOST) => self.lost.push(Stored::decode(entry)?),
             _ if suffix.starts_with(keys::REMOVED) => {

@@ -80,7 +80,10 @@ fn create_response(node: &Node, method: &Method, path: &str) -> Response<String>
         "/readyz"
             if node.get_membership().is_ok_and(|membership| membership.get_statistics().has_larger_ring) =>
         {
-            (StatusCode::SERVICE_UNAVAILABLE, "a larger ring with another secret has the same cluster name")
+            (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "a larger ring with another secret or store has the same cluster name",
+            )
         }
         "/healthz" | "/readyz" => (StatusCode::OK, "ok"),
         _ => (StatusCode::NOT_FOUND, "expected /metrics, /healthz or /readyz"),

@@ -399,7 +399,8 @@ impl Node {
             Output::SetRestartKey(key) => self.state.set_restart_key(key),
             Output::FinishClaim(epoch, result) => self.finish_claim(epoch, result, context),
             Output::SetPurgeHistory(history) => self.state.set_purge_history(history),
-            Output::ReportUnreachable(_) | Output::SetLinkedFingerprints(_) => {}
+            Output::ReportUnreachable(_) | Output::ReportSecondRing(_) | Output::SetLinkedFingerprints(_) => {
+            }
             Output::SetRing(ring) => {
                 self.copy_check.set_ring(ring.clone());
                 let is_active = self.state.get_move_progress().member_state == Some(MemberState::Active);

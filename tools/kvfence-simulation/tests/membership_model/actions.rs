@@ -33,6 +33,14 @@ pub enum Action {
     /// The client restores the purged block from the node, and keeps state that derives from it.
     LoadState(usize),
     StoreState(usize),
+    /// Node 0 uses a second store from now on, and renews its lease there.
+    RenewOnCopy,
+    /// It ends that epoch, while its grants still run.
+    StopOnCopy,
+    /// The process of node 1 joins again, and has the address of node 0.
+    Rejoin,
+    /// The node asks the stored address, and is answered.
+    AskFormerMember(usize),
 }
 
 fn require(condition: bool) -> Option<()> {
@@ -76,6 +84,11 @@ impl Protocol {
                     state.nodes[usize::from(index)].is_witness
                         || self.has_defect(Defect::PurgeWithoutWitness),
                 )?;
+                require(
+                    !state.store.has_address
+                        || state.has_clear_round
+                        || self.has_defect(Defect::PurgeWithoutRound),
+                )?;
                 state.purge = PurgeStage::Returned;
             }
             Action::SaveSnapshot => self.save_snapshot(state)?,
@@ -84,6 +97,17 @@ impl Protocol {
                 state.reset_count += 1;
             }
             Action::Wipe => self.wipe_store(state)?,
+            Action::RenewOnCopy => {
+                let node = &mut state.nodes[0];
+                require(node.stage == Stage::Running)?;
+                (node.is_on_copy, node.lease_ticks, node.heartbeat_age) = (true, TIMEOUT, 0);
+            }
+            Action::StopOnCopy => {
+                require(state.nodes[0].is_on_copy)?;
+                state.nodes[0].stage = Stage::Ended;
+            }
+            Action::Rejoin => self.rejoin_ring(state)?,
+            Action::AskFormerMember(index) => self.ask_former_member(state, index)?,
             Action::LoadState(index) => self.load_state(state, index)?,
             Action::StoreState(index) => {
                 require(
@@ -103,7 +127,10 @@ impl Protocol {
         require(state.nodes[index].stage == Stage::NotStarted && state.store.quarantine_ticks == 0)?;
         // The block comes from a writer before the purge, or from any node that serves it.
         let has_source = state.purge == PurgeStage::NotStarted
-            || state.nodes.iter().any(|node| node.lease_ticks > 0 && node.has_purged_block);
+            || state
+                .nodes
+                .iter()
+                .any(|node| node.lease_ticks > 0 && node.has_purged_block && !node.is_on_copy);
         let has_purge = state.store.has_purge;
         state.nodes[index] = Node {
             stage: Stage::Running,
@@ -123,10 +150,40 @@ impl Protocol {
         Some(())
     }
 
+    fn rejoin_ring(&self, state: &mut State) -> Option<()> {
+        let node = &mut state.nodes[1];
+        require(node.stage == Stage::Ended && node.lease_ticks == 0 && state.store.records[1].is_none())?;
+        node.stage = Stage::NotStarted;
+        state.wiped_members &= !0b10;
+        // A new member that has begun its wait before this join knows nothing of node 0.
+        state.has_informed_member |=
+            !matches!(state.purge, PurgeStage::Waiting { .. } | PurgeStage::Returned);
+        self.join_ring(state, 1)?;
+        state.store.has_address |= !self.has_defect(Defect::RejoinStoresNoAddress);
+        Some(())
+    }
+
+    fn ask_former_member(&self, state: &mut State, index: usize) -> Option<()> {
+        require(state.store.has_address)?;
+        self.send_heartbeat(state, index)?;
+        let former = state.nodes[0];
+        let has_lease = former.stage == Stage::Running && former.lease_ticks > 0;
+        require(has_lease || former.lease_ticks == 0 || self.has_defect(Defect::AnswerDuringOldGrants))?;
+        let had_sighting = std::mem::replace(&mut state.store.has_sighting, has_lease);
+        match state.purge {
+            PurgeStage::Waiting { .. } if has_lease || had_sighting => {
+                (state.purge, state.has_clear_round) = (PurgeStage::Recorded, false);
+            }
+            PurgeStage::Waiting { index: own, .. } => state.has_clear_round |= usize::from(own) == index,
+            _ => {}
+        }
+        Some(())
+    }
+
     /// Ends the epoch and returns `None` if the record is absent, lost or outdated.
     fn send_heartbeat(&self, state: &mut State, index: usize) -> Option<()> {
         let node = &mut state.nodes[index];
-        require(node.stage == Stage::Running)?;
+        require(node.stage == Stage::Running && !node.is_on_copy)?;
         let Some(record) = state.store.records[index].filter(|record| !record.is_lost && !record.is_outdated)
         else {
             node.stage = Stage::Ended;
@@ -260,12 +317,15 @@ impl Protocol {
         };
         require(record.silent_ticks >= self.get_lease_ticks(index))?;
         require(has_votes || is_past_limit || self.has_defect(Defect::RemoveWithoutVotes))?;
+        state.store.has_address |= index == 0
+            && self.feature == Feature::SecondStore
+            && !self.has_defect(Defect::RemovalStoresNoAddress);
         state.nodes[index].is_removed = true;
         Some(())
     }
 
     fn start_purge_wait(&self, state: &mut State, index: usize) -> Option<()> {
-        require(state.purge == PurgeStage::Recorded && state.store.has_purge)?;
+        require(state.purge == PurgeStage::Recorded && state.store.has_purge && !state.store.has_sighting)?;
         self.send_heartbeat(state, index)?;
         let is_ignored = |record: &Record| {
             self.has_defect(if record.is_lost {
@@ -297,6 +357,7 @@ impl Protocol {
     fn wipe_store(&self, state: &mut State) -> Option<()> {
         require(state.reset_count < self.reset_count)?;
         state.reset_count += 1;
+        state.has_informed_member &= state.purge == PurgeStage::Returned;
         let is_strict = self.outage_limits == [0; NODE_COUNT];
         state.wiped_members = if is_strict && !self.has_defect(Defect::NoTimeoutCap) {
             state.store.get_member_mask()

@@ -18,6 +18,7 @@ const DEFAULT_OUTAGE_LIMIT: u8 = 5;
 
 const FENCING: &str = "no grant runs under an epoch that any history removed";
 const PURGE: &str = "no grant for a purged block runs after the purge returned";
+const SECOND_RING: &str = "nor does one on a second store, if a member had its node's address";
 const QUARANTINE: &str = "without promises, no grant from before a wipe runs beside a new member";
 
 /// A departure from the protocol.
@@ -55,6 +56,10 @@ enum Defect {
     PurgeWithoutFinalWait,
     StateAfterRecordedPurge,
     NoClientContinuity,
+    PurgeWithoutRound,
+    RemovalStoresNoAddress,
+    RejoinStoresNoAddress,
+    AnswerDuringOldGrants,
 }
 
 /// The part of the protocol that a model explores besides heartbeats, promises, removal and a purge.
@@ -66,6 +71,8 @@ enum Feature {
     Departure,
     LostMembers,
     EarlierState,
+    /// Node 0 can switch to a copy of the store, and answers its former peers.
+    SecondStore,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -118,6 +125,14 @@ const DEPARTURE: Protocol =
 const LOST_MEMBERS: Protocol =
     Protocol { feature: Feature::LostMembers, witness_mask: 0b100, can_wipe: false, ..OLD_SERVER };
 const EARLIER_STATE: Protocol = Protocol { feature: Feature::EarlierState, ..OLD_SERVER };
+/// An old node, the same process after a wipe, or a joiner completes the purge.
+const SECOND_STORE: Protocol = Protocol {
+    feature: Feature::SecondStore,
+    witness_mask: 0b110,
+    reset_count: 1,
+    can_restore: false,
+    ..NO_PROMISES
+};
 /// Only the oldest node serves through an outage.
 const MIXED_LIMITS: Protocol = Protocol { outage_limits: [DEFAULT_OUTAGE_LIMIT, 0, 0], ..OLD_SERVER };
 /// The last joiner has no outage limit.
@@ -143,8 +158,9 @@ impl Protocol {
     }
 }
 
+/// Lists the nodes whose grants rest on the first store.
 fn list_serving(state: &State) -> impl Iterator<Item = (usize, &Node)> {
-    state.nodes.iter().enumerate().filter(|(_, node)| node.lease_ticks > 0)
+    state.nodes.iter().enumerate().filter(|(_, node)| node.lease_ticks > 0 && !node.is_on_copy)
 }
 
 impl Model for Protocol {
@@ -152,7 +168,8 @@ impl Model for Protocol {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let mut state = State::default();
+        let mut state =
+            State { has_informed_member: self.feature == Feature::SecondStore, ..State::default() };
         for index in 0..self.initial_count {
             state.store.records[index] = Some(Record::default());
             state.store.outage_limit = state.store.outage_limit.max(self.outage_limits[index]);
@@ -183,6 +200,10 @@ impl Model for Protocol {
             &[false, true].map(|is_reply_lost| ChangeRemovers { is_reply_lost }),
         );
         add_actions(self.feature == Feature::Departure, &[Depart, RemoveAfterDeparture]);
+        add_actions(
+            self.feature == Feature::SecondStore,
+            &[RenewOnCopy, StopOnCopy, Rejoin, AskFormerMember(1), AskFormerMember(2)],
+        );
         for index in 0..self.node_count {
             add_actions(true, &[Join(index), Heartbeat(index), Remove(index)]);
             add_actions(self.witness_mask & 1 << index != 0, &[StartPurgeWait(index)]);
@@ -211,6 +232,11 @@ impl Model for Protocol {
                 let is_served = list_serving(state).any(|(_, node)| node.has_purged_block);
                 state.purge != PurgeStage::Returned || (!is_served && state.unpurged_grant_ticks == 0)
             }),
+            Property::always(SECOND_RING, |_, state: &State| {
+                let node = &state.nodes[0];
+                let is_served = node.is_on_copy && node.lease_ticks > 0 && node.has_purged_block;
+                !(state.purge == PurgeStage::Returned && is_served && state.has_informed_member)
+            }),
             Property::always(QUARANTINE, |_, state: &State| {
                 state.store.get_member_mask() == 0
                     || list_serving(state).all(|(index, _)| state.wiped_members & 1 << index == 0)
@@ -237,6 +263,7 @@ impl Model for Protocol {
                     state.store.records[0].is_some_and(|record| record.is_lost)
                         && list_serving(state).count() == 3
                 }
+                Feature::SecondStore => state.store.has_sighting && state.reset_count == 1,
                 Feature::EarlierState => state.is_state_after_purge.is_some() && state.client_epochs > 0b100,
             }),
         ]
@@ -293,6 +320,11 @@ fn state_from_before_a_purge_is_not_stored_after_it() {
 }
 
 #[test]
+fn purge_does_not_return_while_a_former_member_serves_on_a_second_store() {
+    assert_properties(SECOND_STORE);
+}
+
+#[test]
 fn fencing_and_purges_hold_with_differing_outage_limits() {
     assert_properties(MIXED_LIMITS);
     assert_properties(LOWERED_LIMIT);
@@ -336,6 +368,10 @@ fn each_defect_has_a_counterexample() {
         (Defect::PurgeWithoutFinalWait, OLD_SERVER, PURGE),
         (Defect::StateAfterRecordedPurge, EARLIER_STATE, PURGE),
         (Defect::NoClientContinuity, EARLIER_STATE, PURGE),
+        (Defect::PurgeWithoutRound, SECOND_STORE, SECOND_RING),
+        (Defect::RemovalStoresNoAddress, SECOND_STORE, SECOND_RING),
+        (Defect::RejoinStoresNoAddress, SECOND_STORE, SECOND_RING),
+        (Defect::AnswerDuringOldGrants, SECOND_STORE, SECOND_RING),
     ] {
         assert_counterexample(Protocol { defect: Some(defect), ..protocol }, property);
     }

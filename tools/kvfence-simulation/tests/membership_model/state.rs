@@ -45,6 +45,8 @@ pub struct Node {
     pub removers: [Remover; 2],
     /// Whether any history of the store has deleted the node's record.
     pub is_removed: bool,
+    /// Whether the node renews its lease on a second store, where no purge is recorded.
+    pub is_on_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -72,6 +74,9 @@ pub struct Store {
     pub has_departure: bool,
     /// The largest outage limit that any member has had, and at least the default after a wipe.
     pub outage_limit: u8,
+    /// Whether the store has the address of node 0 as that of a former member, and a sighting of it.
+    pub has_address: bool,
+    pub has_sighting: bool,
 }
 
 impl Store {
@@ -111,13 +116,17 @@ pub struct State {
     pub client_epochs: u8,
     /// The bit mask of the members at the last wipe. It is kept only if no node uses promises.
     pub wiped_members: u8,
+    /// Whether the waiting node has had a round without a sighting.
+    pub has_clear_round: bool,
+    /// Whether the store has listed a process that has the address of node 0. Otherwise no member can know of that node.
+    pub has_informed_member: bool,
 }
 
 impl State {
     /// Abandons the wait of the node with `index`, if it has one.
     fn cancel_purge_wait(&mut self, index: usize) {
         if matches!(self.purge, PurgeStage::Waiting { index: own, .. } if usize::from(own) == index) {
-            self.purge = PurgeStage::Recorded;
+            (self.purge, self.has_clear_round) = (PurgeStage::Recorded, false);
         }
     }
 }
@@ -192,9 +201,10 @@ impl Protocol {
             node.read_members &= waiting_nodes & !(1 << index);
             if node.stage != Stage::Running {
                 let cleared = Node { stage: node.stage, ..Node::default() };
-                let Node { lease_ticks, has_purged_block, is_removed, removers, .. } = *node;
+                let Node { lease_ticks, has_purged_block, is_removed, is_on_copy, removers, .. } = *node;
                 let removers = removers.map(|remover| Remover { has_voted: false, ..remover });
-                let granting = Node { lease_ticks, has_purged_block, is_removed, removers, ..cleared };
+                let granting =
+                    Node { lease_ticks, has_purged_block, is_removed, is_on_copy, removers, ..cleared };
                 *node = if lease_ticks > 0 { granting } else { cleared };
                 state.client_epochs &= !(1 << index);
                 state.cancel_purge_wait(index);

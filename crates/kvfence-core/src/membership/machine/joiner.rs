@@ -6,6 +6,7 @@ use super::process::{Goal, Process};
 use super::view::{Action, View, ViewReads};
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::membership::directory::Directory;
+use crate::membership::former_members::delete_address;
 use crate::membership::interface::Phase;
 use crate::membership::keys::{self, RingKeys};
 use crate::membership::lease_keeper::LeaseKeeper;
@@ -149,7 +150,9 @@ impl Joiner {
             return self.choose_ring(process, now);
         }
         let actions = view.plan_removals(None, process.random.generate_nonce(), now);
-        self.can_join = actions.is_empty() && self.check_admission(process, now);
+        // A join ends the ring's inquiries at this address, so no grant of an epoch on another store may outlast it.
+        self.can_join =
+            actions.is_empty() && self.check_admission(process, now) && now >= process.grants_end_at;
         actions
     }
 
@@ -236,6 +239,7 @@ impl Joiner {
             put_value(keys.format_member_key(&config.name), &registration),
             put_value(keys.format_numbered_key(keys::HEARTBEATS, incarnation), &heartbeat),
         ]);
+        transaction.writes.extend(delete_address(&keys, &config.address));
         transaction.writes.extend(bump_member_version(&keys, process.random.generate_nonce()));
         let ring = Some(Selector::Prefix(keys.format_key(keys::RING)));
         let reads =

@@ -51,6 +51,10 @@ impl Machine {
                 Role::Member(member) => member.release_key(epoch, claimant, now),
                 Role::Joiner(_) => PeerReply::Declined,
             },
+            PeerRequest::GetLease { ref address } => {
+                process.unstored_addresses.insert(address);
+                self.describe_lease(now)
+            }
             PeerRequest::RequestCheck { ref address, incarnation } => {
                 let request = PeerRequest::CheckAddress {
                     incarnation,
@@ -65,6 +69,18 @@ impl Machine {
                 PeerReply::Declined
             }
         }
+    }
+
+    fn describe_lease(&self, now: Timestamp) -> PeerReply {
+        let (lease, grants_end_at) = match &self.role {
+            Role::Member(member) => (member.describe_lease(now), member.get_grants_end_time(&self.process)),
+            Role::Joiner(_) => (None, self.process.grants_end_at),
+        };
+        if lease.is_none() && now < grants_end_at {
+            return PeerReply::Postponed;
+        }
+        let successors = self.get_view().into_iter().flat_map(|view| &view.neighbors.successors);
+        PeerReply::Lease { lease, addresses: successors.map(|member| member.address.clone()).collect() }
     }
 
     /// Reports the reply to an [`Output::CallPeer`]. A call without a reply needs no report.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::membership::directory::Directory;
+use crate::membership::former_members::UnstoredAddresses;
 use crate::membership::interface::{Config, Output, Statistics};
 use crate::membership::promise::PromiseLedger;
 use crate::membership::reachability::OwnAddress;
@@ -79,6 +80,7 @@ pub(super) struct Process {
     /// The earlier epoch whose disk the node has yet to import or discard.
     pub claimed_epoch: Option<Epoch>,
     pub directory: Directory,
+    pub unstored_addresses: UnstoredAddresses,
     pub rollbacks: RollbackDetector,
     pub ledger: PromiseLedger,
     pub own_address: OwnAddress,
@@ -103,6 +105,7 @@ impl Process {
             restart_timeout: Duration::ZERO,
             claimed_epoch: None,
             directory: Directory::default(),
+            unstored_addresses: UnstoredAddresses::default(),
             rollbacks: RollbackDetector::default(),
             ledger: PromiseLedger::default(),
             own_address: OwnAddress::default(),

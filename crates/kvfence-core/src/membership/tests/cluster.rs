@@ -23,8 +23,7 @@ pub struct Node {
     pub machine: Machine,
     pub is_running: bool,
     pub reaches_store: bool,
-    /// A store that the node uses instead of the cluster's.
-    pub second_store: Option<MemoryStore>,
+    pub uses_second_store: bool,
     /// Whether peer calls to the node arrive.
     pub is_reachable: bool,
     /// Whether the node hands its blocks over as soon as it has a ring.
@@ -54,6 +53,7 @@ pub struct StoreLoad {
 #[derive(Default)]
 pub struct Cluster {
     pub store: MemoryStore,
+    pub second_store: MemoryStore,
     pub nodes: Vec<Node>,
     pub now: Timestamp,
     pub load: StoreLoad,
@@ -87,16 +87,23 @@ impl Cluster {
 
     /// Returns the node's index, which is also its address.
     pub fn add_node(&mut self, name: &str) -> usize {
-        let (index, run_layout, timing) = (self.nodes.len(), self.run_layout, self.timing);
+        let index = self.nodes.len();
+        self.nodes.push(self.create_node(name, index, Timestamp::ZERO));
+        index
+    }
+
+    fn create_node(&self, name: &str, index: usize, seed_time: Timestamp) -> Node {
+        let (run_layout, timing) = (self.run_layout, self.timing);
+        let seed = index + seed_time.duration_since(Timestamp::ZERO).as_nanos() as usize;
         let config =
             Config { name: name.into(), address: index.to_string().into(), weight: 1, run_layout, timing };
-        let mut machine = Machine::new(config, *blake3::hash(&index.to_le_bytes()).as_bytes());
+        let mut machine = Machine::new(config, *blake3::hash(&seed.to_le_bytes()).as_bytes());
         machine.set_fingerprints(self.fingerprints.clone());
-        self.nodes.push(Node {
+        Node {
             machine,
             is_running: true,
             reaches_store: true,
-            second_store: None,
+            uses_second_store: false,
             is_reachable: true,
             hands_over: true,
             result_delay: Duration::ZERO,
@@ -108,14 +115,29 @@ impl Cluster {
             answers: VecDeque::new(),
             transaction: None,
             poll_at: self.now,
-        });
-        index
+        }
     }
 
     /// Returns the node's machine for an input, after which it is polled.
     pub fn access_machine(&mut self, index: usize) -> &mut Machine {
         self.nodes[index].poll_at = self.now;
         &mut self.nodes[index].machine
+    }
+
+    /// Replaces the node's process with a new one at the same address.
+    pub fn restart_node(&mut self, index: usize) {
+        let name = format!("node-{index}");
+        let node = Node {
+            uses_second_store: self.nodes[index].uses_second_store,
+            ..self.create_node(&name, index, self.now)
+        };
+        self.nodes[index] = node;
+    }
+
+    /// Moves the nodes at `indexes` to a copy of the store.
+    pub fn switch_to_copy(&mut self, indexes: &[usize]) {
+        self.second_store = self.store.clone();
+        indexes.iter().for_each(|index| self.nodes[*index].uses_second_store = true);
     }
 
     pub fn set_store_reachable(&mut self, is_reachable: bool) {
@@ -143,7 +165,8 @@ impl Cluster {
             match node.transaction.take() {
                 Some(transaction) if node.reaches_store => {
                     assert!(transaction.writes.len() + transaction.reads.len() <= MAX_OPERATION_COUNT);
-                    let result = node.second_store.as_mut().unwrap_or(&mut self.store).execute(&transaction);
+                    let store = if node.uses_second_store { &mut self.second_store } else { &mut self.store };
+                    let result = store.execute(&transaction);
                     self.load.transaction_count += 1;
                     self.load.conflict_count += u64::from(!result.succeeded);
                     self.load.scan_count +=
@@ -196,6 +219,7 @@ impl Cluster {
                 Output::FinishPurge(_, answer) => node.answers.push_back(answer),
                 Output::EndEpoch
                 | Output::ReportUnreachable(_)
+                | Output::ReportSecondRing(_)
                 | Output::SetRestartKey(_)
                 | Output::FinishClaim(..) => {}
             }

@@ -1,8 +1,7 @@
 //! Reverts and copies of the store, which close no connection.
 
-use super::cluster::{Cluster, SECOND, create_request};
+use super::cluster::{Cluster, SECOND};
 use crate::membership::{MIN_MEMBER_TIMEOUT, PeerCall, PeerRequest, Timing};
-use crate::purge::PurgeReply;
 
 /// The revert undoes all heartbeats of the second node between two of the first one's.
 #[test]
@@ -46,22 +45,6 @@ fn two_histories_of_the_store_give_different_rings_different_versions() {
         .map(|version| (version.generation, version.revision, version.member_revision));
     assert!(first_revisions == second_revisions && first.members != second.members);
     assert_ne!(first.version, second.version);
-}
-
-/// The nodes have each other's addresses, so they could notice that a former member serves in another generation.
-#[test]
-#[should_panic(expected = "known issue")]
-fn purge_does_not_return_while_a_former_member_serves_on_a_copy_of_the_store() {
-    let mut cluster = Cluster::default().start(2);
-    cluster.nodes[0].second_store = Some(cluster.store.clone());
-    cluster.run_for(SECOND * 30);
-    let (request, end_time) = (create_request(1, false), cluster.now + SECOND * 330);
-    while cluster.now < end_time {
-        let has_returned = matches!(cluster.call_purge(1, &request), Ok(PurgeReply::Complete { .. }));
-        let has_missed_purge = cluster.nodes[0].lease.is_some() && cluster.get_statistics(0).purge_count == 0;
-        assert!(!(has_returned && has_missed_purge), "known issue: a node has missed the purge");
-        cluster.run_for(SECOND);
-    }
 }
 
 /// The first node's results are so late that the second one reports later heartbeats than they have.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::cluster::{Cluster, SECOND};
 use crate::membership::Phase;
+use crate::membership::former_members::MAX_ADDRESS_COUNT;
 use crate::ring::{MemberState, RunLayout};
 
 #[test]
@@ -135,7 +136,7 @@ fn removals_leave_a_bounded_number_of_keys_and_every_cache_follows() {
         let ring = cluster.read_ring();
         assert_eq!(ring.members.len(), 4);
         assert!(cluster.nodes[..4].iter().all(|node| *node.ring == ring), "round {round}");
-        assert!(cluster.store.count_keys() < 100);
+        assert!(cluster.store.count_keys() < 100 + MAX_ADDRESS_COUNT);
     }
     assert_eq!(cluster.get_statistics(1).epoch_count, 1);
 }

@@ -1,11 +1,12 @@
 //! Cases that the random schedules of the simulation are unlikely to reach, or do not measure.
 
-mod cluster;
+pub(super) mod cluster;
 mod copies;
 mod member_states;
 mod missing_removers;
 mod outages;
 mod purges;
 mod restores;
+mod second_rings;
 mod secrets;
 mod timers;

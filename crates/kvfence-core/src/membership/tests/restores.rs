@@ -192,7 +192,7 @@ fn node_that_has_seen_a_wipe_gives_no_promise_for_the_old_generation() {
 fn node_on_a_copy_of_the_store_stops_once_its_peers_have_removed_it() {
     let mut cluster = Cluster::default().start(2);
     let epoch = cluster.nodes[0].lease.unwrap().check(cluster.now).unwrap().epoch;
-    cluster.nodes[0].second_store = Some(cluster.store.clone());
+    cluster.switch_to_copy(&[0]);
     cluster.run_for(SECOND * 30);
     assert!(!cluster.read_ring().contains_epoch(&epoch) && cluster.read_ring().lost_epochs.is_empty());
     assert!(!cluster.list_serving_epochs().contains(&epoch));
@@ -202,7 +202,7 @@ fn node_on_a_copy_of_the_store_stops_once_its_peers_have_removed_it() {
 fn node_that_is_cut_off_while_its_peers_find_a_copy_of_the_store_learns_of_it_from_them() {
     let mut cluster = Cluster::default().start(3);
     let epoch = cluster.nodes[0].lease.unwrap().epoch;
-    cluster.nodes[0].second_store = Some(cluster.store.clone());
+    cluster.switch_to_copy(&[0]);
     cluster.nodes[1..].iter_mut().for_each(|node| node.is_reachable = false);
     cluster.wait_until(SECOND * 6, |cluster| cluster.list_serving_epochs() == [epoch].into());
     cluster.nodes[1..].iter_mut().for_each(|node| node.is_reachable = true);
@@ -217,7 +217,7 @@ fn generation_ends_on_both_copies_of_the_store_before_either_has_a_new_member() 
         let mut cluster = Cluster::default().start(node_count);
         cluster.run_for(SECOND / 2 * delay);
         let (ring, epochs) = (cluster.read_ring(), cluster.list_serving_epochs());
-        cluster.nodes[0].second_store = Some(cluster.store.clone());
+        cluster.switch_to_copy(&[0]);
         cluster.wait_until(SECOND * 7, |cluster| {
             let serving = cluster.list_serving_epochs();
             assert!(

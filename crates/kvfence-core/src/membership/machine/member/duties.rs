@@ -20,6 +20,8 @@ impl Member {
             actions.extend(self.plan_expiries(process, now));
         }
         let mut transactions = self.plan_address_reports(process, now);
+        let writes = std::mem::take(&mut self.former_member_writes);
+        transactions.extend((!writes.is_empty()).then(|| Transaction { writes, ..Transaction::default() }));
         // The oldest member deletes a link that no registration lists.
         let listed = self.record.registration.value.fingerprints.iter();
         transactions.extend(

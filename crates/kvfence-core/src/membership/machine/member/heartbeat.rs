@@ -137,6 +137,7 @@ impl Member {
         };
         writes.push(put_value(self.record.heartbeat.entry.key.clone(), &heartbeat));
         writes.extend(self.plan_registration(process));
+        writes.extend(process.unstored_addresses.plan_writes(&self.view.cache));
         if self.standing.age_rank < SUMMARY_WRITER_COUNT {
             writes.push(put_value(keys.format_summary_key(), &self.view.build_summary()));
         }
@@ -166,9 +167,17 @@ impl Member {
                 .iter()
                 .map(|each| Selector::Prefix(keys.format_numbered_key(keys::PURGE_COUNTS, *each))),
         );
+        let has_former_members = self.completes_purges();
+        let prefixes =
+            [keys::SIGHTINGS].into_iter().chain(has_former_members.then_some(keys::FORMER_MEMBERS));
+        reads.extend(prefixes.map(|prefix| Selector::Prefix(keys.format_key(prefix))));
+        let addresses = process.unstored_addresses.clone();
         let conditions =
             vec![self.record.registration.require_unchanged(), self.record.heartbeat.require_unchanged()];
-        (Transaction { conditions, writes, reads }, HeartbeatReads { view, counted_purges })
+        (
+            Transaction { conditions, writes, reads },
+            HeartbeatReads { view, counted_purges, has_former_members, addresses },
+        )
     }
 
     /// Returns the writes that change the member's state or fingerprints.
@@ -233,7 +242,10 @@ impl Member {
             reads.view.heartbeats == HeartbeatSelection::All && self.view.cache.is_current();
         self.computed_progress = progress.filter(|_| has_all_heartbeats && self.aggregates_progress());
         self.calls.record_counts(&reads.counted_purges, &snapshot.purge_counts);
+        let sighted_addresses = self.former_members.observe_sightings(snapshot, now);
+        process.outputs.extend(sighted_addresses.into_iter().map(Output::ReportSecondRing));
         self.advance_purges(has_all_heartbeats, process, now);
+        self.ask_former_members(reads, snapshot, process, now);
         self.complete_renewal(sent_at, process, now);
         self.check_own_standing(snapshot, process, now)
     }
@@ -355,5 +367,34 @@ impl Member {
         }
         let has_conflict = |fingerprint| process.directory.has_conflict(fingerprint, self.epoch.generation);
         if process.fingerprints.iter().all(has_conflict) { Err(EpochEnd) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::membership::machine::Role;
+    use crate::membership::tests::cluster::{Cluster, SECOND};
+
+    use super::*;
+
+    fn get_member(cluster: &Cluster) -> &Member {
+        let Role::Member(member) = &cluster.nodes[0].machine.role else { panic!("the node has no epoch") };
+        member
+    }
+
+    /// The members that the ring lacks may have no heartbeat that would let a remover list retire.
+    #[test]
+    fn outdated_ring_gives_no_progress_although_all_of_its_heartbeats_are_current() {
+        let mut cluster = Cluster::default().start(2);
+        assert!(get_member(&cluster).compute_progress().is_some());
+        cluster.nodes[0].is_running = false;
+        cluster.add_nodes(4);
+        cluster.wait_until(SECOND * 2, |cluster| cluster.read_ring().members.len() == 6);
+        cluster.nodes[0].is_running = true;
+        cluster.wait_until(SECOND * 2, |cluster| !get_member(cluster).view.cache.is_current());
+        let (member, ring) = (get_member(&cluster), &cluster.nodes[0].ring);
+        assert_eq!(ring.members.len(), 2);
+        assert!(ring.members.iter().all(|each| member.view.monitor.is_current(each.epoch.incarnation)));
+        assert_eq!(member.compute_progress(), None);
     }
 }

@@ -5,6 +5,7 @@
 
 mod duties;
 mod heartbeat;
+mod inquiries;
 mod purges;
 mod restarts;
 
@@ -15,6 +16,7 @@ use super::joiner::JoinAttempt;
 use super::process::{Goal, Process};
 use super::view::{View, ViewReads};
 use crate::lease::Lease;
+use crate::membership::former_members::{FormerMembers, UnstoredAddresses};
 use crate::membership::interface::{Output, Phase, Statistics};
 use crate::membership::lease_keeper::LeaseKeeper;
 use crate::membership::peer::{PeerCall, PeerReply, PeerRequest, RestartKey};
@@ -25,6 +27,7 @@ use crate::membership::reachability::AddressChecks;
 use crate::membership::records::{Fingerprint, Heartbeat, Progress, Registration, Stored};
 use crate::membership::restart_keys::{Claim, HeldKeys};
 use crate::membership::snapshot::Snapshot;
+use crate::membership::store::Write;
 use crate::membership::witness::GapFreeRun;
 use crate::ring::{Epoch, MemberState};
 use crate::time::Timestamp;
@@ -39,6 +42,9 @@ pub(super) struct HeartbeatReads {
     view: ViewReads,
     /// The sequence numbers of the purges whose counts it reads.
     counted_purges: BTreeSet<u64>,
+    has_former_members: bool,
+    /// The addresses that it stores.
+    addresses: UnstoredAddresses,
 }
 
 /// The member's two keys as it has last read them. Its next heartbeat is conditional on both.
@@ -106,6 +112,9 @@ pub(super) struct Member {
     final_waits: FinalWaits,
     log: PurgeLog,
     calls: PurgeCalls,
+    former_members: FormerMembers,
+    /// The changes of their keys that the last heartbeat has made due.
+    former_member_writes: Vec<Write>,
     /// The time of the next [`PeerRequest::GetCompletionAges`], and the number so far, until one is answered.
     age_inquiry: Option<(Timestamp, usize)>,
     handed_over_revision: u64,
@@ -171,6 +180,8 @@ impl Member {
             final_waits: FinalWaits::default(),
             log,
             calls: PurgeCalls::new(process.config.timing.member_timeout),
+            former_members: FormerMembers::default(),
+            former_member_writes: Vec::new(),
             age_inquiry: Some((now, 0)),
             handed_over_revision: 0,
             handover_poll_at: None,
@@ -189,11 +200,20 @@ impl Member {
 
     /// Drops the blocks. The process deletes the record once clients accept no more replies of the epoch.
     pub fn end_epoch(self, process: &mut Process) {
-        // The margin covers clients whose clocks are slower than this node's.
-        process.grants_end_at =
-            process.grants_end_at.max(self.published_end + process.config.timing.member_timeout / 12);
+        process.grants_end_at = self.get_grants_end_time(process);
+        // The next epoch may be in a generation that has never listed them.
+        let neighbors = &self.view.neighbors;
+        for neighbor in neighbors.successors.iter().chain(&neighbors.predecessors) {
+            process.unstored_addresses.insert(&neighbor.address);
+        }
         process.outputs.extend([Output::SetLease(None), Output::EndEpoch]);
         process.outputs.extend(self.calls.fail_calls());
+    }
+
+    /// Returns the time after which no client accepts a reply of the process, unless the lease is renewed.
+    pub fn get_grants_end_time(&self, process: &Process) -> Timestamp {
+        // The margin covers clients whose clocks are slower than this node's.
+        process.grants_end_at.max(self.published_end + process.config.timing.member_timeout / 12)
     }
 
     /// Returns the time at which the epoch ends without a renewal. A leaving member publishes none.
@@ -264,6 +284,7 @@ impl Member {
             (PeerRequest::GetCompletionAges, PeerReply::CompletionAges(ages)) => {
                 self.inherit_completions(ages, process, now)
             }
+            (PeerRequest::GetLease { .. }, _) => self.former_members.record_reply(call, &reply),
             (PeerRequest::Promise { remover, epoch, .. }, PeerReply::Promised) if *epoch == self.epoch => {
                 self.lease.record_promise(*remover, call.sent_at, now);
                 self.publish_lease(process);
@@ -325,6 +346,7 @@ impl Member {
         statistics.member_state = Some(self.get_state(process));
         statistics.has_larger_ring |= self.standing.is_outnumbered;
         statistics.has_secret_conflict |= self.standing.is_outnumbered;
+        self.add_second_rings(statistics, now);
         statistics.is_witness = self.is_witness(now);
         statistics.pending_purge_count =
             self.log.get_last_sequence().saturating_sub(self.log.get_completed_sequence());

@@ -93,6 +93,7 @@ impl Member {
         let last = self.log.get_last_sequence();
         self.completes_purges()
             && last > self.log.get_completed_sequence()
+            && !self.former_members.has_sighting()
             && (last > self.final_waits.get_acknowledged_sequence() || !self.run.is_witness())
     }
 
@@ -107,7 +108,10 @@ impl Member {
     pub(super) fn advance_purges(&mut self, has_all_heartbeats: bool, process: &mut Process, now: Timestamp) {
         self.final_waits.record_heartbeat(self.schedule.sent_at);
         let records = self.view.cache.iterate_records().filter(|_| has_all_heartbeats);
-        if let Some(sequence) = records.map(|record| self.find_acknowledged_sequence(record)).min() {
+        if self.former_members.has_sighting() {
+            // The grants of a sighted node outlast its sighting.
+            self.final_waits = FinalWaits::default();
+        } else if let Some(sequence) = records.map(|record| self.find_acknowledged_sequence(record)).min() {
             self.final_waits.record_acknowledgement(sequence, self.find_longest_lease(sequence), now);
         }
         if !self.calls.is_empty() {
@@ -160,8 +164,10 @@ impl Member {
         let requests = self.calls.iterate_unrecorded();
         let append =
             self.log.plan_append(requests, keys, self.view.is_store_restorable(), random.generate_nonce());
-        let complete_sequence =
-            if self.run.is_witness() { self.final_waits.get_elapsed_sequence() } else { 0 };
+        let complete_sequence = match self.run.is_witness() {
+            true => self.final_waits.get_elapsed_sequence().min(self.former_members.get_checked_sequence()),
+            false => 0,
+        };
         append.into_iter().chain(self.log.plan_completion(complete_sequence, keys, random.generate_nonce()))
     }
 
@@ -199,7 +205,13 @@ impl Member {
             || (now < self.lease.get_gap_time() && self.view.monitor.find_witness_revision().is_some());
         let witness_wait = (!has_witness && !run_wait.is_zero())
             .then_some(PurgeWait { cause: PurgeWaitCause::HiddenNodes, remaining: run_wait });
-        lost_wait.into_iter().chain(witness_wait).max_by_key(|wait| wait.remaining)
+        let sighting_wait = self.former_members.find_wait(now).map(|wait| PurgeWait {
+            remaining: wait.remaining + FinalWaits::compute_duration(MAX_MEMBER_TIMEOUT),
+            ..wait
+        });
+        // Only the operator ends the wait for a second ring.
+        let waits = [lost_wait, witness_wait, sighting_wait].into_iter().flatten();
+        waits.max_by_key(|wait| (wait.cause == PurgeWaitCause::SecondRing, wait.remaining))
     }
 
     /// Returns what the last recorded purge waits for.
