@@ -215,10 +215,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} ignores a changed secret, TLS or configuration file."
 
+      # A token that is renewed automatically stays above a tenth of its lifetime, however short that is.
+      - alert: KvfenceTokenExpiring
+        expr: |
+          min by (job, token_id) (kvfence_token_remaining_seconds)
+            < clamp_max(min by (job, token_id) (kvfence_token_lifetime_seconds) / 10, 7 * 86400)
+        labels: {severity: warning}
+        annotations:
+          summary: "Token {{ $labels.token_id }} is in use and expires soon."
+
+      - alert: KvfenceRevocationsDiffer
+        expr: max by (job) (kvfence_revoked_tokens_hash) != min by (job) (kvfence_revoked_tokens_hash)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Some nodes accept a token that others have revoked.
+
       - alert: KvfenceHandshakesRefused
         expr: |
           sum by (job, reason) (
-            rate(kvfence_connection_errors_total{reason=~"bad_credential|cluster_mismatch|version_mismatch|tls|connection_limit"}[5m])
+            rate(kvfence_connection_errors_total{reason=~"bad_credential|cluster_mismatch|version_mismatch|tls|connection_limit|token_.*"}[5m])
           ) > 0.1
         for: 10m
         labels: {severity: warning}

@@ -170,6 +170,21 @@ tests:
           - exp_labels: {severity: warning, job: kvfence, reason: bad_credential}
             exp_annotations: {summary: Connections fail with bad_credential.}
 
+  - name: KvfenceTokenExpiring
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_token_remaining_seconds{job="kvfence", instance="a", token_id="hour"}', values: 900-60x14}
+      - {series: 'kvfence_token_lifetime_seconds{job="kvfence", instance="a", token_id="hour"}', values: 3600x14}
+      - {series: 'kvfence_token_remaining_seconds{job="kvfence", instance="a", token_id="year"}', values: 864000-60x14}
+      - {series: 'kvfence_token_lifetime_seconds{job="kvfence", instance="a", token_id="year"}', values: 31536000x14}
+    alert_rule_test:
+      - {alertname: KvfenceTokenExpiring, eval_time: 8m, exp_alerts: []}
+      - alertname: KvfenceTokenExpiring
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, token_id: hour}
+            exp_annotations: {summary: Token hour is in use and expires soon.}
+
   - name: KvfenceCompactionFailing
     interval: 1m
     input_series:

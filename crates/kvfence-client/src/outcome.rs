@@ -168,6 +168,10 @@ define_named_enum! {
         NoTarget = "no_target",
         /// The node has the block only on a drive that is stalled or has failed, or the block's record is damaged.
         DiskFailed = "disk_failed",
+        /// The token has expired by the node's clock.
+        TokenExpired = "token_expired",
+        /// The node's configuration has revoked the token.
+        TokenRevoked = "token_revoked",
     }
 }
 
@@ -181,7 +185,9 @@ impl Reason {
             Self::Deadline | Self::Cancelled | Self::NodeStalled => Status::Timeout,
             Self::NoLease | Self::EpochMismatch | Self::EpochRemoved | Self::LeaseExpired => Status::Fenced,
             Self::KeyMismatch | Self::LengthMismatch | Self::ChecksumMismatch => Status::Corrupt,
-            Self::BadCredential | Self::NotPermitted => Status::Denied,
+            Self::BadCredential | Self::TokenExpired | Self::TokenRevoked | Self::NotPermitted => {
+                Status::Denied
+            }
             _ => Status::Unavailable,
         }
     }
@@ -192,7 +198,9 @@ impl Reason {
             Self::Ok => Status::Committed,
             Self::AlreadyPresent => Status::AlreadyPresent,
             Self::OtherWriter => Status::InProgress,
-            Self::BadCredential | Self::NotPermitted => Status::Denied,
+            Self::BadCredential | Self::TokenExpired | Self::TokenRevoked | Self::NotPermitted => {
+                Status::Denied
+            }
             Self::OutOfMemory
             | Self::QuotaExceeded
             | Self::Overloaded
@@ -264,6 +272,8 @@ impl From<&NetError> for Reason {
             NetError::Frame(_) | NetError::Protocol(_) => Self::BadFrame,
             NetError::Refused(HandshakeRefusal::VersionMismatch) => Self::VersionMismatch,
             NetError::Refused(HandshakeRefusal::ClusterMismatch { .. }) => Self::ClusterMismatch,
+            NetError::Refused(HandshakeRefusal::TokenExpired { .. }) => Self::TokenExpired,
+            NetError::Refused(HandshakeRefusal::TokenRevoked { .. }) => Self::TokenRevoked,
             NetError::Refused(_) => Self::BadCredential,
             // A listener resets its unaccepted connections when its process exits. A node without TLS sends a FIN.
             NetError::Tls(error)

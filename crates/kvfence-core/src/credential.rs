@@ -1,21 +1,23 @@
 //! Cluster secrets, the tokens derived from them and the handshake's proofs.
 //!
-//! A token is its claims and a key, which is a MAC of the claims under a cluster secret. A node
-//! recomputes the key from the claims, so both sides prove that they hold it and neither sends it.
+//! A token is its claims, its terms and a key, which is a MAC of both under a cluster secret. A node
+//! recomputes the key from them, so both sides prove that they hold it and neither sends it.
+
+mod token;
 
 use std::fmt;
 use std::str::FromStr;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use serde::{Deserialize, Serialize};
+
+pub use self::token::{Claims, Nonces, Rights, Side, Terms, Token, TokenId};
 
 /// Shortest cluster secret.
 pub const MIN_SECRET_BYTES: usize = 16;
 /// Number of secrets that are valid at once, during a rotation.
 pub const MAX_SECRET_COUNT: usize = 2;
 
-const TOKEN_PREFIX: &str = "kvf1.";
 /// Starts a line with a key and its checksum. A line without it is a plain secret, from which the key is derived.
 const SECRET_PREFIX: &str = "kvfs1.";
 /// Marks the rest of a line as a secret, whatever it looks like.
@@ -31,6 +33,8 @@ pub enum CredentialError {
     ShortSecret(usize),
     #[error("the token is malformed; expected the output of `kvfence token`")]
     MalformedToken,
+    #[error("expected a token's id of 16 hexadecimal digits, as `kvfence token --inspect` prints it")]
+    MalformedTokenId,
     #[error("found {0} lines that are not comments; expected one token")]
     TokenCount(usize),
     #[error(
@@ -75,39 +79,6 @@ fn decode_secret(line_number: usize, line: &str) -> Result<[u8; 32], CredentialE
     match URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default().split_first_chunk() {
         Some((key, checksum)) if checksum == compute_secret_checksum(key) => Ok(*key),
         _ => Err(CredentialError::DamagedSecret(line_number)),
-    }
-}
-
-/// What a credential may do. Each level includes the earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Rights {
-    /// Get and look up blocks.
-    Read,
-    /// Also store blocks.
-    ReadWrite,
-    /// Also purge blocks.
-    Admin,
-    /// Also take part in membership. Only holders of the cluster secret have this level.
-    Member,
-}
-
-/// The tenants and rights of a credential.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claims {
-    /// The permitted tenants; `None` permits all.
-    pub tenants: Option<Vec<String>>,
-    /// The rights on those tenants.
-    pub rights: Rights,
-}
-
-impl Claims {
-    /// The claims of a node, and of every client of a cluster without a secret.
-    pub const UNRESTRICTED: Self = Self { tenants: None, rights: Rights::Member };
-
-    /// Whether these claims have `rights` on `tenant`.
-    pub fn permits(&self, tenant: &str, rights: Rights) -> bool {
-        self.rights >= rights
-            && self.tenants.as_ref().is_none_or(|names| names.iter().any(|name| name == tenant))
     }
 }
 
@@ -167,11 +138,14 @@ impl Secrets {
         self.0.iter().map(|&key| format!("{SECRET_PREFIX}{}", encode_key(key))).collect()
     }
 
-    /// Returns a client token for `claims`, signed by the first secret.
+    /// Returns a client token of format 1 for `claims`, signed by the first secret.
     pub fn issue_token(&self, claims: Claims) -> Token {
-        let mut token = self.derive_token(claims);
-        token.keys.truncate(1);
-        token
+        self.issue_token_with_terms(claims, None)
+    }
+
+    /// Like [`Secrets::issue_token`]. With `terms`, the token has format 2.
+    pub fn issue_token_with_terms(&self, claims: Claims, terms: Option<Terms>) -> Token {
+        Token::derive(&self.0[..1], claims, terms)
     }
 
     /// Whether a secret of `other` is also one of these.
@@ -187,10 +161,16 @@ impl Secrets {
             && !last_line.parse().is_ok_and(|secrets| self.contains_any(&secrets))
     }
 
-    /// Returns the secrets for which `proofs` show that a client holds the key for `claims`, if there are any.
-    pub fn select_proven(&self, claims: &Claims, nonces: &Nonces, proofs: &[[u8; 32]]) -> Option<Self> {
+    /// Returns the secrets for which `proofs` show that a client holds the key for `claims` and `terms`, if there are any.
+    pub fn select_proven(
+        &self,
+        claims: &Claims,
+        terms: Option<Terms>,
+        nonces: &Nonces,
+        proofs: &[[u8; 32]],
+    ) -> Option<Self> {
         let is_proven = |secret: &[u8; 32]| {
-            Self(vec![*secret]).derive_token(claims.clone()).verify_proofs(Side::Client, nonces, proofs)
+            Token::derive(&[*secret], claims.clone(), terms).verify_proofs(Side::Client, nonces, proofs)
         };
         let proven: Vec<_> = self.0.iter().copied().filter(is_proven).collect();
         (!proven.is_empty()).then_some(Self(proven))
@@ -198,82 +178,18 @@ impl Secrets {
 
     /// Returns a token for `claims` with one key for each secret.
     pub fn derive_token(&self, claims: Claims) -> Token {
-        let encoded = postcard::to_stdvec(&claims).expect("claims are serializable");
-        let keys = self.0.iter().map(|secret| *blake3::keyed_hash(secret, &encoded).as_bytes());
-        Token { claims, keys: keys.collect() }
+        self.derive_token_with_terms(claims, None)
+    }
+
+    /// Like [`Secrets::derive_token`], for a client's `terms`.
+    pub fn derive_token_with_terms(&self, claims: Claims, terms: Option<Terms>) -> Token {
+        Token::derive(&self.0, claims, terms)
     }
 }
 
 impl fmt::Debug for Secrets {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Secrets").finish_non_exhaustive()
-    }
-}
-
-/// A client's credential.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Token {
-    claims: Claims,
-    keys: Vec<[u8; 32]>,
-}
-
-/// The side of a connection that a proof comes from.
-#[derive(Clone, Copy, Debug)]
-pub enum Side {
-    /// The side that connected.
-    Client,
-    /// The side that accepted.
-    Server,
-}
-
-/// The client's and the server's random nonce.
-pub type Nonces = [[u8; 32]; 2];
-
-impl Token {
-    /// The token's tenants and rights.
-    pub fn claims(&self) -> &Claims {
-        &self.claims
-    }
-
-    /// Returns the text form, which is secret.
-    pub fn encode(&self) -> String {
-        let bytes = postcard::to_stdvec(self).expect("tokens are serializable");
-        format!("{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
-    }
-
-    /// Returns, for each key, a proof that `side` holds it.
-    pub fn create_proofs(&self, side: Side, nonces: &Nonces) -> Vec<[u8; 32]> {
-        let transcript = [&[side as u8], nonces.as_flattened()].concat();
-        self.keys.iter().map(|key| *blake3::keyed_hash(key, &transcript).as_bytes()).collect()
-    }
-
-    /// Whether one of `proofs` shows that `side` holds one of this token's keys.
-    pub fn verify_proofs(&self, side: Side, nonces: &Nonces, proofs: &[[u8; 32]]) -> bool {
-        // `blake3::Hash` compares in constant time.
-        let mut expected = self.create_proofs(side, nonces).into_iter().map(blake3::Hash::from);
-        expected.any(|expected| proofs.iter().take(MAX_SECRET_COUNT).any(|proof| expected == *proof))
-    }
-}
-
-impl FromStr for Token {
-    type Err = CredentialError;
-
-    /// Parses one token. Surrounding white space, blank lines, `#` comment lines and a byte order mark
-    /// are ignored.
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let encoded = match list_content_lines(text)[..] {
-            [(_, line)] => line.strip_prefix(TOKEN_PREFIX),
-            [] => None,
-            ref lines => return Err(CredentialError::TokenCount(lines.len())),
-        };
-        let bytes = encoded.and_then(|encoded| URL_SAFE_NO_PAD.decode(encoded).ok());
-        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(CredentialError::MalformedToken)
-    }
-}
-
-impl fmt::Debug for Token {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Token").field("claims", &self.claims).finish_non_exhaustive()
     }
 }
 

@@ -274,7 +274,9 @@ pub enum Rejection {
     EpochMismatch,
     #[error("the node is no target of the blocks in its ring")]
     NotTarget,
-    #[error("the credential does not permit the request")]
+    #[error(
+        "the token does not permit the request; it must name the tenant, and a purge needs one from `kvfence token --admin`"
+    )]
     Denied,
     #[error("the request's timeout passed before the node could serve it")]
     Expired,

@@ -66,7 +66,7 @@ pub async fn run_reloadable_coordinator(
                 connections.spawn(async move {
                     let result = tokio::select! {
                         biased;
-                        () = access.wait_for_revocation() => Ok(()),
+                        _ = access.wait_for_revocation() => Ok(()),
                         result = serve_connection(stream, &access, &store) => result,
                     };
                     match result {

@@ -20,7 +20,7 @@ pub(crate) fn derive_fingerprints(security: &ClientSecurity) -> Vec<Fingerprint>
 pub(crate) fn select_secrets(secrets: &Secrets, fingerprints: &[Fingerprint]) -> Option<Secrets> {
     let mut proofs = secrets.derive_token(Claims::UNRESTRICTED).create_proofs(Side::Client, &NONCES);
     proofs.retain(|proof| fingerprints.iter().any(|fingerprint| proof.starts_with(fingerprint)));
-    secrets.select_proven(&Claims::UNRESTRICTED, &NONCES, &proofs)
+    secrets.select_proven(&Claims::UNRESTRICTED, None, &NONCES, &proofs)
 }
 
 /// Returns a secret that no client has.

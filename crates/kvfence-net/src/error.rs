@@ -21,6 +21,10 @@ pub enum HandshakeRefusal {
     VersionMismatch,
     #[error("the server is at its connection limit")]
     ConnectionLimit,
+    #[error("token {id} has expired by the server's clock; issue a new one with `kvfence token`")]
+    TokenExpired { id: String },
+    #[error("token {id} is in the server's `revoked_tokens`")]
+    TokenRevoked { id: String },
 }
 
 /// A failure that ends a connection.
@@ -67,6 +71,8 @@ impl NetError {
             Self::Frame(_) => "bad_frame",
             Self::Refused(HandshakeRefusal::ClusterMismatch { .. }) => "cluster_mismatch",
             Self::Refused(HandshakeRefusal::ConnectionLimit) => "connection_limit",
+            Self::Refused(HandshakeRefusal::TokenExpired { .. }) => "token_expired",
+            Self::Refused(HandshakeRefusal::TokenRevoked { .. }) => "token_revoked",
             Self::Refused(_) => "bad_credential",
             Self::Tls(_) => "tls",
             Self::Protocol(_) => "protocol",

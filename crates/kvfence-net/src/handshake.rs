@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kvfence_core::credential::{Claims, Rights, Secrets, Side};
+use kvfence_core::credential::{Claims, Rights, Side, Terms};
 use kvfence_core::frame::FrameError;
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ use crate::arrival::TimestampedReader;
 use crate::dial::try_addresses;
 use crate::low_water_mark::LowWaterMark;
 use crate::receiver::Receiver;
+use crate::revocation::Credential;
 use crate::sender::Sender;
 use crate::socket::{configure_socket, limit_retransmission_time, limit_same_host_send_buffer, open_stream};
 use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, SendQueue, ServerSecurity};
@@ -23,13 +24,14 @@ use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, SendQueue, S
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Handshake {
-    /// The client's cluster, the claims of its token, a random nonce and the optional features that it has.
+    /// The client's cluster, the claims and terms of its token, a random nonce and the optional features that it has.
     Hello {
         cluster_name: String,
         claims: Option<Claims>,
         nonce: [u8; 32],
         role: Role,
         capabilities: Capabilities,
+        terms: Option<Terms>,
     },
     /// The server's random nonce.
     Challenge { nonce: [u8; 32] },
@@ -146,6 +148,7 @@ async fn connect_target(
         nonce: client_nonce,
         role,
         capabilities: Capabilities::SUPPORTED,
+        terms: token.as_ref().and_then(|token| token.terms()),
     };
     send(&mut connection, &hello).await?;
     let answer = receive_answer(&mut connection).await.map_err(|error| match error {
@@ -207,19 +210,19 @@ pub async fn refuse(
 /// Completes the handshake of an accepted stream and returns the client's verified claims. The
 /// caller sets the timeout.
 pub async fn accept(stream: TcpStream, security: &ServerSecurity) -> Result<(Connection, Claims), NetError> {
-    accept_with_secrets(stream, security, false).await.map(|(connection, claims, _)| (connection, claims))
+    accept_with_credential(stream, security, false).await.map(|(connection, claims, _)| (connection, claims))
 }
 
-/// Like [`accept`], and also returns the secrets that authenticated the client. With `is_above_limit`, it
+/// Like [`accept`], and also returns what has authenticated the client. With `is_above_limit`, it
 /// accepts only a node.
-pub(crate) async fn accept_with_secrets(
+pub(crate) async fn accept_with_credential(
     stream: TcpStream,
     security: &ServerSecurity,
     is_above_limit: bool,
-) -> Result<(Connection, Claims, Option<Secrets>), NetError> {
+) -> Result<(Connection, Claims, Option<Credential>), NetError> {
     let mut connection = open_accepted_stream(stream, security).await?;
     let error = match authenticate_client(&mut connection, security, is_above_limit).await {
-        Ok((claims, secrets)) => return Ok((connection, claims, secrets)),
+        Ok((claims, credential)) => return Ok((connection, claims, credential)),
         Err(error) => error,
     };
     let refusal = match &error {
@@ -236,9 +239,9 @@ async fn authenticate_client(
     connection: &mut Connection,
     security: &ServerSecurity,
     is_above_limit: bool,
-) -> Result<(Claims, Option<Secrets>), NetError> {
+) -> Result<(Claims, Option<Credential>), NetError> {
     let frame = connection.receiver.receive().await?;
-    let Handshake::Hello { cluster_name, claims, nonce, role, capabilities } = frame.message else {
+    let Handshake::Hello { cluster_name, claims, nonce, role, capabilities, terms } = frame.message else {
         return Err(UNEXPECTED_MESSAGE);
     };
     let has_member_rights = claims.as_ref().is_none_or(|claims| claims.rights >= Rights::Member);
@@ -249,7 +252,7 @@ async fn authenticate_client(
         let server = security.cluster_name.clone();
         return Err(HandshakeRefusal::ClusterMismatch { server, client: cluster_name }.into());
     }
-    let (claims, proofs, secrets) = match (&security.secrets, claims) {
+    let (claims, proofs, credential) = match (&security.secrets, claims) {
         (None, None) => (Claims::UNRESTRICTED, Vec::new(), None),
         (None, Some(_)) => return Err(HandshakeRefusal::MissingSecret.into()),
         (Some(_), None) => return Err(HandshakeRefusal::MissingToken.into()),
@@ -257,17 +260,20 @@ async fn authenticate_client(
             let nonces = [nonce, rand::random()];
             let proven_secrets =
                 match exchange(connection, &Handshake::Challenge { nonce: nonces[1] }).await? {
-                    Handshake::Answer { proofs } => secrets.select_proven(&claims, &nonces, &proofs),
+                    Handshake::Answer { proofs } => secrets.select_proven(&claims, terms, &nonces, &proofs),
                     _ => None,
                 };
             let secrets = proven_secrets.ok_or(HandshakeRefusal::InvalidToken)?;
-            let proofs = secrets.derive_token(claims.clone()).create_proofs(Side::Server, &nonces);
-            (claims, proofs, Some(secrets))
+            let token = secrets.derive_token_with_terms(claims.clone(), terms);
+            let credential = Credential::new(secrets, &token);
+            // Only a holder of the token learns that it has expired or is revoked.
+            credential.check_validity(security)?;
+            (claims, token.create_proofs(Side::Server, &nonces), Some(credential))
         }
     };
     let capabilities = Capabilities(capabilities.0 & Capabilities::SUPPORTED.0);
     send(connection, &Handshake::Welcome { proofs, capabilities }).await?;
-    Ok((claims, secrets))
+    Ok((claims, credential))
 }
 
 #[cfg(test)]

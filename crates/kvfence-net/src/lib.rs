@@ -38,7 +38,7 @@ pub use error::{HandshakeRefusal, NetError};
 pub use handshake::{Capabilities, Handshake, Role, accept, connect, refuse};
 pub use receiver::{Frame, Receiver};
 pub use resolver::resolve_address;
-pub use revocation::Access;
+pub use revocation::{Access, Credential};
 pub use scratch::erase_scratch_buffer;
 pub use security::{ClientSecurity, DEFAULT_CLUSTER_NAME, ServerSecurity};
 pub use send_queue::SendQueue;

@@ -1,20 +1,66 @@
-//! Ends a connection when the secret that authenticated it is removed.
+//! Ends a connection when its token expires or is revoked, or when the token's secret is removed.
 
 use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
 
-use kvfence_core::credential::{Claims, Secrets};
+use kvfence_core::credential::{Claims, Secrets, Terms, Token, TokenId};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
-use crate::handshake::accept_with_secrets;
+use crate::handshake::accept_with_credential;
 use crate::{Connection, HandshakeRefusal, NetError, ServerSecurity};
 
-/// The access of one connection to a server whose security settings can change. Use both methods in one
-/// task.
+/// Timers do not follow a step of the wall clock, so a connection with an expiring token reads it at least this often.
+const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What has authenticated a connection.
+pub struct Credential {
+    /// The secrets whose keys the client has proven to hold.
+    secrets: Secrets,
+    /// One for each of those secrets.
+    ids: Vec<TokenId>,
+    terms: Option<Terms>,
+}
+
+impl Credential {
+    /// `token` is the server's derivation from `secrets`, so a client cannot choose its id.
+    pub(crate) fn new(secrets: Secrets, token: &Token) -> Self {
+        Self { secrets, ids: token.list_ids(), terms: token.terms() }
+    }
+
+    /// Returns the token's id.
+    pub fn get_id(&self) -> TokenId {
+        self.ids[0]
+    }
+
+    /// The token's times, unless it has format 1.
+    pub fn terms(&self) -> Option<Terms> {
+        self.terms
+    }
+
+    /// Returns the time until the token expires, or why it is not valid.
+    pub(crate) fn check_validity(
+        &self,
+        security: &ServerSecurity,
+    ) -> Result<Option<Duration>, HandshakeRefusal> {
+        if !security.secrets.as_ref().is_some_and(|secrets| secrets.contains_any(&self.secrets)) {
+            return Err(HandshakeRefusal::InvalidToken);
+        }
+        if let Some(id) = self.ids.iter().find(|id| security.revoked_tokens.contains(id)) {
+            return Err(HandshakeRefusal::TokenRevoked { id: id.to_string() });
+        }
+        match self.terms.and_then(|terms| terms.find_remaining_time(SystemTime::now())) {
+            Some(Duration::ZERO) => Err(HandshakeRefusal::TokenExpired { id: self.get_id().to_string() }),
+            remaining => Ok(remaining),
+        }
+    }
+}
+
+/// The access of one connection to a server whose security settings can change.
 pub struct Access {
     security: watch::Receiver<ServerSecurity>,
-    /// The secrets whose keys the client has proven to hold.
-    proven_secrets: OnceLock<Secrets>,
+    credential: OnceLock<Credential>,
+    has_credential: tokio::sync::Notify,
     /// Whether the connection exceeds the server's limit, so that only a node may use it.
     pub is_above_limit: bool,
 }
@@ -22,33 +68,52 @@ pub struct Access {
 impl Access {
     /// Follows `security`.
     pub fn new(security: watch::Receiver<ServerSecurity>) -> Self {
-        Self { security, proven_secrets: OnceLock::new(), is_above_limit: false }
+        Self {
+            security,
+            credential: OnceLock::new(),
+            has_credential: Default::default(),
+            is_above_limit: false,
+        }
     }
 
     /// Like [`accept`](crate::accept), with the current settings.
     pub async fn accept(&self, stream: TcpStream) -> Result<(Connection, Claims), NetError> {
         let security = self.security.borrow().clone();
-        let (connection, claims, secrets) =
-            accept_with_secrets(stream, &security, self.is_above_limit).await?;
-        if let Some(secrets) = secrets {
-            _ = self.proven_secrets.set(secrets);
-        }
-        // The secret may have been removed during the handshake.
-        if self.is_revoked(&self.security.borrow()) {
-            return Err(HandshakeRefusal::InvalidToken.into());
+        let (connection, claims, credential) =
+            accept_with_credential(stream, &security, self.is_above_limit).await?;
+        if let Some(credential) = credential {
+            // The settings may have changed during the handshake.
+            credential.check_validity(&self.security.borrow())?;
+            _ = self.credential.set(credential);
+            self.has_credential.notify_one();
         }
         Ok((connection, claims))
     }
 
-    /// Returns once none of the secrets that authenticated the connection is valid.
-    pub async fn wait_for_revocation(&self) {
-        if self.security.clone().wait_for(|security| self.is_revoked(security)).await.is_err() {
-            std::future::pending().await
-        }
+    /// Returns what has authenticated the connection, if the server has a secret.
+    pub fn get_credential(&self) -> Option<&Credential> {
+        self.credential.get()
     }
 
-    fn is_revoked(&self, security: &ServerSecurity) -> bool {
-        let is_valid = |proven| security.secrets.as_ref().is_some_and(|secrets| secrets.contains_any(proven));
-        self.proven_secrets.get().is_some_and(|proven| !is_valid(proven))
+    /// Returns once the connection's credential is no longer valid, with the refusal that a new connection would get.
+    pub async fn wait_for_revocation(&self) -> HandshakeRefusal {
+        self.has_credential.notified().await;
+        let (credential, mut security) =
+            (self.credential.get().expect("it is set before the notification"), self.security.clone());
+        loop {
+            let remaining = match credential.check_validity(&security.borrow_and_update()) {
+                Ok(remaining) => remaining,
+                Err(refusal) => return refusal,
+            };
+            let wait_for_change = async {
+                if security.changed().await.is_err() {
+                    std::future::pending().await
+                }
+            };
+            match remaining {
+                Some(time) => _ = tokio::time::timeout(time.min(WALL_CLOCK_INTERVAL), wait_for_change).await,
+                None => wait_for_change.await,
+            }
+        }
     }
 }

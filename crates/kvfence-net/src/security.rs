@@ -1,6 +1,9 @@
 //! The security settings of both sides of a connection.
 
-use kvfence_core::credential::{Secrets, Token};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kvfence_core::credential::{Secrets, Token, TokenId};
 
 use crate::{ClientTls, ServerTls, TokenFile};
 
@@ -46,12 +49,19 @@ pub struct ServerSecurity {
     pub cluster_name: String,
     /// Without secrets, every client is unrestricted.
     pub secrets: Option<Secrets>,
+    /// The tokens that are refused although a secret has signed them.
+    pub revoked_tokens: Arc<BTreeSet<TokenId>>,
     /// Requires TLS.
     pub tls: Option<ServerTls>,
 }
 
 impl Default for ServerSecurity {
     fn default() -> Self {
-        Self { cluster_name: DEFAULT_CLUSTER_NAME.to_owned(), secrets: None, tls: None }
+        Self {
+            cluster_name: DEFAULT_CLUSTER_NAME.to_owned(),
+            secrets: None,
+            revoked_tokens: Arc::default(),
+            tls: None,
+        }
     }
 }

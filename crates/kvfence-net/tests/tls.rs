@@ -78,6 +78,7 @@ async fn accept_peer(
     let mut session = rustls::ClientConnection::new(Arc::new(config), "a".try_into().unwrap()).unwrap();
     // `Hello` then arrives together with the end of the TLS handshake.
     let hello = Handshake::Hello {
+        terms: None,
         cluster_name: DEFAULT_CLUSTER_NAME.into(),
         claims: None,
         nonce: [0; 32],

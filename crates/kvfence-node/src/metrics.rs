@@ -3,6 +3,7 @@
 pub(crate) mod activity;
 pub(crate) mod recent;
 mod same_host;
+mod tokens;
 pub(crate) mod usage;
 
 use std::collections::BTreeMap;
@@ -44,6 +45,8 @@ const CONNECTION_ERROR_LABELS: &[&str] = &[
     "stalled_reader",
     "stalled_writer",
     "tls",
+    "token_expired",
+    "token_revoked",
     "version_mismatch",
 ];
 
@@ -68,6 +71,7 @@ pub(crate) struct Metrics {
     pub(crate) counters: LiveCounters,
     pub(crate) same_host_readers: same_host::SameHostReaders,
     pub(crate) connections: Gauge,
+    pub(crate) tokens: tokens::TokensInUse,
     pub(crate) usage: usage::UsageTable,
     pub(crate) activity: activity::ActivityTable,
     refusals: LabelledCounts,

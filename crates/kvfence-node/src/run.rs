@@ -63,7 +63,8 @@ pub async fn run_reloadable_node(
     let policies = config.policies.collect_policies()?;
     config.resolve_listen_address();
     let security_files = SecurityFiles::load(&config.resolve_server_name())?;
-    let security = security_files.get_security();
+    let security =
+        ServerSecurity { revoked_tokens: policies.revoked_tokens.clone(), ..security_files.get_security() };
     let client_security = config.security.load_client_security(&security)?;
     let listener = open_listener(&config.listen, &security)?;
     let admin_listener =

@@ -42,6 +42,12 @@ declare_status! {
         is_retransmission_timeout_refused: bool => Gauge("retransmission_timeout_refused"),
         /// The secret, TLS and configuration files that are invalid, so that their previous values are in effect.
         unusable_file_count: u64 => Gauge("unusable_files"),
+        /// The number of tokens that the node has revoked.
+        revoked_token_count: u64 => Gauge("revoked_tokens"),
+        /// A hash of their ids, which is equal on nodes that have revoked the same tokens.
+        revoked_token_hash: u64 => Gauge("revoked_tokens_hash"),
+        /// The tokens of open connections whose tenants the credential names, by their expiry.
+        tokens: Vec<TokenStatus>,
         /// The membership protocol.
         membership: MembershipStatus,
         /// The blocks that move between this node and others.
@@ -104,6 +110,22 @@ declare_status! {
         promise_count: u64 => Counter("membership_promises"),
         /// Purges that this node applied.
         purge_count: u64 => Counter("membership_purges"),
+    }
+}
+
+declare_status! {
+    /// A token that an open connection uses.
+    TokenStatus {
+        /// The token's id.
+        id: String,
+        /// The first of its tenants; `None` if it permits all.
+        first_tenant: Option<String>,
+        /// The open connections.
+        connection_count: u64,
+        /// The time until a token in use expires.
+        remaining_seconds: Option<u64> => Gauge("token_remaining_seconds"),
+        /// The time from that token's issue to its expiry.
+        lifetime_seconds: Option<u64> => Gauge("token_lifetime_seconds"),
     }
 }
 

@@ -162,6 +162,8 @@ fn explain_block(block: &BlockOutcome, is_in_prefix: bool) -> &'static str {
         Status::Hit if is_in_prefix => "in the prefix",
         Status::Hit => "stored, but behind a hole",
         Status::Miss => "on no candidate: never stored, evicted, purged, or lost with an earlier epoch",
+        _ if block.reason == Reason::TokenExpired => "the token has expired",
+        _ if block.reason == Reason::TokenRevoked => "the token is revoked",
         Status::Denied => "the token does not permit this tenant",
         Status::Fenced => "the node has no valid lease for the ring's epoch",
         Status::Timeout => "the node did not answer in time",

@@ -62,7 +62,7 @@ enum Command {
     CheckModel(check_model::CheckModelOptions),
     /// Print a new cluster secret, or convert a file of plain secrets
     Secret(secret::SecretOptions),
-    /// Print a client token
+    /// Print a client token, or what a token permits
     Token(token::TokenOptions),
     /// Remove the blocks of a tenant, or of one of its model versions
     Purge(purge::PurgeOptions),
@@ -132,7 +132,7 @@ fn parse_arguments() -> Result<Arguments, clap::Error> {
         .map_err(to_usage_error)?;
     let arguments = Arguments::from_arg_matches(&command.clone().try_get_matches()?)?;
     if let (Command::Node(node), Some(definition)) = (&arguments.command, command.find_subcommand("node")) {
-        serve::check_max_ages(&node.options, definition).map_err(to_usage_error)?;
+        serve::check_replaced_lists(&node.options, definition).map_err(to_usage_error)?;
     }
     Ok(arguments)
 }

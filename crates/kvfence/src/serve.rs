@@ -1,6 +1,9 @@
 //! `kvfence node` and `kvfence coordinator`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
+use kvfence_core::credential::TokenId;
 use kvfence_local::CoordinatorAnnouncement;
 use kvfence_node::{NodeConfig, SecurityFiles, SecurityOptions};
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,22 +30,35 @@ fn announce_server(announcement: impl serde::Serialize + Send + 'static) {
     }
 }
 
-/// Fails if `config` lacks a tenant's maximum age that the environment or the configuration file has. The
-/// file's values are the defaults in `definition`, and a flag replaces all of them.
-pub fn check_max_ages(config: &NodeConfig, definition: &clap::Command) -> Result<()> {
-    for argument in definition.get_arguments().filter(|argument| argument.get_id() == "tenant_max_age") {
-        let variable = argument.get_env().and_then(std::env::var_os);
-        for list in
-            argument.get_default_values().iter().map(|value| value.as_os_str()).chain(variable.as_deref())
-        {
-            for tenant in kvfence_node::list_max_age_tenants(&list.to_string_lossy())? {
-                ensure!(
-                    config.policies.tenant_max_age.iter().any(|(name, _)| *name == tenant),
-                    "--tenant-max-age replaces KVFENCE_TENANT_MAX_AGE, and either replaces the configuration file's table, but omits its \
-                     tenant {tenant:?}; set all maximum ages in one of them"
-                );
-            }
+/// Returns the values that the configuration file and the environment have for the flag `id`. The file's values are the
+/// defaults in `definition`, and a flag replaces all of them.
+fn list_replaceable_values(definition: &clap::Command, id: &str) -> Vec<String> {
+    let argument =
+        definition.get_arguments().find(|argument| argument.get_id() == id).expect("the flag exists");
+    let variable = argument.get_env().and_then(std::env::var_os);
+    let values =
+        argument.get_default_values().iter().map(|value| value.as_os_str()).chain(variable.as_deref());
+    values.map(|value| value.to_string_lossy().into_owned()).collect()
+}
+
+/// Fails if `config` lacks a tenant's maximum age, or a revocation, that the environment or the configuration file has.
+pub fn check_replaced_lists(config: &NodeConfig, definition: &clap::Command) -> Result<()> {
+    for list in list_replaceable_values(definition, "tenant_max_age") {
+        for tenant in kvfence_node::list_max_age_tenants(&list)? {
+            ensure!(
+                config.policies.tenant_max_age.iter().any(|(name, _)| *name == tenant),
+                "--tenant-max-age replaces KVFENCE_TENANT_MAX_AGE, and either replaces the configuration file's table, but omits its \
+                 tenant {tenant:?}; set all maximum ages in one of them"
+            );
         }
+    }
+    let revoked_tokens = BTreeSet::from_iter(&config.policies.revoked_tokens);
+    for id in list_replaceable_values(definition, "revoked_tokens").iter().flat_map(|list| list.split(',')) {
+        ensure!(
+            id.parse::<TokenId>().is_ok_and(|id| revoked_tokens.contains(&id)),
+            "--revoked-tokens replaces KVFENCE_REVOKED_TOKENS, and either replaces the configuration file's list, but omits its \
+             entry {id:?}; list all revoked tokens in one of them"
+        );
     }
     Ok(())
 }

@@ -161,7 +161,39 @@ pub fn list_warnings(ring: &Ring, snapshots: &[MemberSnapshot]) -> Vec<String> {
         (wait_seconds > 0).then(|| format!("Purges ({pending_count} pending) complete in about {wait_seconds} s; see `kvfence purge --old-nodes-stopped`.")),
         (timeout_count > 0).then(|| format!("{timeout_count} of {member_count} members cannot lower TCP's retransmission timeout; their logs name the remedy")),
     ];
-    warnings.into_iter().flatten().chain(describe_unhealthy_drives(&statuses)).collect()
+    warnings
+        .into_iter()
+        .flatten()
+        .chain(describe_unhealthy_drives(&statuses))
+        .chain(describe_revocation_conflict(&statuses))
+        .collect()
+}
+
+/// Returns the line that confirms a revocation: the members that answer agree, and have revoked a token.
+pub fn describe_revocations(snapshots: &[MemberSnapshot]) -> Option<String> {
+    let statuses: Vec<_> = snapshots.iter().filter_map(|snapshot| snapshot.status.as_ref().ok()).collect();
+    let token_count = statuses.first()?.revoked_token_count;
+    (token_count > 0 && describe_revocation_conflict(&statuses).is_none()).then(|| {
+        format!(
+            "Revoked tokens: {token_count}, the same on {} of {} members.",
+            statuses.len(),
+            snapshots.len()
+        )
+    })
+}
+
+fn describe_revocation_conflict(statuses: &[&NodeStatus]) -> Option<String> {
+    let longest = statuses.iter().max_by_key(|status| status.revoked_token_count)?;
+    let others = statuses.iter().filter(|status| status.revoked_token_hash != longest.revoked_token_hash);
+    let names =
+        Vec::from_iter(others.map(|status| format!("{} ({})", status.name, status.revoked_token_count)));
+    (!names.is_empty()).then(|| {
+        let (name, count) = (&longest.name, longest.revoked_token_count);
+        escape_control_characters(&format!(
+            "These members have other revoked_tokens than {name} ({count}): {}.",
+            names.join(", ")
+        ))
+    })
 }
 
 fn describe_unhealthy_drives(statuses: &[&NodeStatus]) -> Option<String> {

@@ -10,7 +10,9 @@ use kvfence_core::ring::Ring;
 use serde_json::{Value, json};
 
 use crate::output::{escape_control_characters, format_percentage, print_json, print_line, print_table};
-use crate::snapshot::{MemberSnapshot, collect_snapshots, format_summary, list_warnings};
+use crate::snapshot::{
+    MemberSnapshot, collect_snapshots, describe_revocations, format_summary, list_warnings,
+};
 
 #[derive(clap::Args)]
 pub struct StatusOptions {
@@ -74,7 +76,7 @@ fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
             print_line(escape_control_characters(&format!("{}: {}", snapshot.member.name, error.message)))?;
         }
     }
-    list_warnings(ring, snapshots).iter().try_for_each(print_line)
+    describe_revocations(snapshots).into_iter().chain(list_warnings(ring, snapshots)).try_for_each(print_line)
 }
 
 fn convert_to_json(snapshot: &MemberSnapshot) -> Value {

@@ -16,6 +16,9 @@ commonLabels: {}
 # A Secret whose key "secret" holds the output of `kvfence secret`. Required.
 secretName: ""
 
+# The ids of tokens that the nodes refuse, in quotes. A change applies without a restart.
+revokedTokens: []
+
 # etcd://HOST:PORT,HOST:PORT. If empty, the chart runs one embedded coordinator.
 membershipUrl: ""
 
@@ -31,7 +34,7 @@ tls:
   # The name in the certificate. Defaults to the seed name, RELEASE.NAMESPACE.svc.
   serverName: ""
 
-# Limits for each node, as in docs/tenants.md. The first one restarts the nodes; later changes apply without a restart.
+# Limits for each node, as in docs/tenants.md. Changes apply without a restart.
 tenants:
   # Such as 8GiB and 24h.
   defaultQuota: ""

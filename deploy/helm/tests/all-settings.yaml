@@ -3,6 +3,7 @@ commonLabels: {team: inference}
 tls: {secretName: tls}
 adminPeers: [{ipBlock: {cidr: 192.0.2.0/24}}]
 dataPeers: [{podSelector: {matchLabels: {app: engine}}}]
+revokedTokens: ["0123456789abcdef", "1234567890123456"]
 tenants:
   defaultQuota: 1GiB
   defaultMaxAge: 7d

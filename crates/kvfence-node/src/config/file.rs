@@ -18,7 +18,7 @@ use crate::config::policies::LITERAL_PREFIX;
 use crate::state::store::{Policies, TenantLimits};
 
 /// A running node applies the keys with these endings.
-const RELOADABLE_FLAG_SUFFIXES: [&str; 2] = ["-quota", "-max-age"];
+const RELOADABLE_FLAG_SUFFIXES: [&str; 3] = ["-quota", "-max-age", "revoked-tokens"];
 
 /// A configuration file.
 struct ConfigFile {
@@ -58,6 +58,10 @@ impl ConfigFile {
                 "expected `[end]` in the last line; move the keys that follow it"
             );
         }
+        ensure!(
+            has_end_marker || !table.keys().any(|key| key.replace('_', "-") == "revoked-tokens"),
+            "a file with `revoked_tokens` must start with `format = 2` and end with `[end]`, so that a truncation cannot undo a revocation"
+        );
         Ok(Self { text, table, has_end_marker })
     }
 
@@ -109,6 +113,12 @@ fn find_truncation(text: &str, old: &Policies, new: &Policies) -> Option<String>
     find_removed_limit("maximum age", &old.max_ages, &new.max_ages)
         .or_else(|| find_removed_limit("quota", &old.quotas, &new.quotas))
         .or_else(|| find_removed_limit("disk quota", &old.disk_quotas, &new.disk_quotas))
+        .or_else(|| {
+            old.revoked_tokens
+                .difference(&new.revoked_tokens)
+                .next()
+                .map(|id| format!("it no longer revokes token {id}"))
+        })
         .or_else(|| is_raised.then(|| "it raises the default maximum age".to_owned()))
         .or_else(|| has_open_number.then(|| "it ends in a number without a line end".to_owned()))
 }
@@ -266,6 +276,16 @@ mod tests {
     #[test]
     fn file_of_an_earlier_release_may_have_only_comments() {
         assert_eq!(parse_policies("# No limit.\n").unwrap(), Policies::default());
+    }
+
+    #[test]
+    fn only_a_file_of_format_2_adds_or_removes_a_revocation() {
+        let settings = "revoked_tokens = ['0123456789abcdef', ' 0123456789ABCDEF', 'fedcba9876543210']\n";
+        let text = add_markers(settings);
+        assert_eq!(parse_policies(&text).unwrap().revoked_tokens.len(), 2);
+        assert!(parse_policies(settings).unwrap_err().to_string().contains("must start with `format = 2`"));
+        assert!(reload_policies(&text, SETTINGS).unwrap_err().to_string().contains("no longer revokes"));
+        reload_policies(&text, &add_markers("revoked_tokens = []\n")).unwrap();
     }
 
     #[test]

@@ -72,7 +72,7 @@ pub struct NodeConfig {
     #[command(flatten)]
     pub disk: DiskOptions,
 
-    /// The tenants' quotas and maximum ages.
+    /// The tenants' quotas and maximum ages, and the revoked tokens.
     #[command(flatten)]
     pub policies: PolicyOptions,
 
@@ -149,7 +149,12 @@ impl SecurityOptions {
             _ => anyhow::bail!("--tls-certificate-file and --tls-key-file must be given together"),
         };
         let secrets = self.secret_file.as_deref().map(read_secrets).transpose()?;
-        Ok(ServerSecurity { cluster_name: self.cluster_name.clone(), secrets, tls })
+        Ok(ServerSecurity {
+            cluster_name: self.cluster_name.clone(),
+            secrets,
+            tls,
+            ..ServerSecurity::default()
+        })
     }
 
     /// Reads the files for connecting as a member of the cluster that `server` describes.

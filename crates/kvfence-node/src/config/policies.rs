@@ -1,9 +1,11 @@
-//! The flags for the tenants' quotas and maximum ages.
+//! The flags for the tenants' quotas and maximum ages, and for revoked tokens.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use kvfence_core::credential::TokenId;
 use kvfence_core::identity::{RangeError, check_range};
 use kvfence_core::limits::MAX_NAME_BYTES;
 
@@ -43,6 +45,10 @@ pub struct PolicyOptions {
     #[arg(long, env = "KVFENCE_TENANT_MAX_AGE", value_name = "TENANT=DURATION", value_delimiter = ',')]
     #[arg(value_parser = |text: &str| parse_tenant_limit(text, parse_max_age))]
     pub tenant_max_age: Vec<(String, Duration)>,
+
+    /// Ids of tokens that the node refuses; repeat it or separate values with commas
+    #[arg(long, env = "KVFENCE_REVOKED_TOKENS", value_name = "ID", value_delimiter = ',')]
+    pub revoked_tokens: Vec<TokenId>,
 }
 
 impl PolicyOptions {
@@ -64,6 +70,7 @@ impl PolicyOptions {
                 &self.tenant_disk_quota,
             )?,
             max_ages: collect_limits("--tenant-max-age", self.default_tenant_max_age, max_ages)?,
+            revoked_tokens: Arc::new(self.revoked_tokens.iter().copied().collect()),
         })
     }
 }

@@ -16,9 +16,10 @@ use std::pin::pin;
 use std::task::Poll;
 
 use error::{ConnectionError, HANDSHAKE_TIMEOUT};
+use kvfence_core::credential::Rights;
 use kvfence_core::message::{Rejection, Reply};
 use kvfence_net::clock::read_clock;
-use kvfence_net::{Access, Connection, NetError, SendQueue};
+use kvfence_net::{Access, Connection, HandshakeRefusal, NetError, SendQueue};
 use parking_lot::Mutex;
 use reader::Reader;
 use shared::SharedState;
@@ -46,7 +47,11 @@ pub(crate) async fn serve_connection(
     access.is_above_limit = is_above_limit;
     let result = tokio::select! {
         biased;
-        () = access.wait_for_revocation() => Ok(()),
+        refusal = access.wait_for_revocation() => match refusal {
+            // A rotation ends with the removal of the old secret.
+            HandshakeRefusal::InvalidToken => Ok(()),
+            refusal => Err(NetError::from(refusal).into()),
+        },
         result = serve_requests(stream, &access, node, thread_index) => result,
     };
     match result {
@@ -72,6 +77,9 @@ async fn serve_requests(
     let (host, is_same_host) = (peer.ip(), local.ip() == peer.ip() || peer.ip().to_canonical().is_loopback());
     let _same_host_reader =
         is_same_host.then(|| node.state().metrics().same_host_readers.insert(local, peer));
+    let _token_use = access.get_credential().filter(|_| claims.rights < Rights::Member).map(|credential| {
+        node.state().metrics().tokens.insert(credential.get_id(), &claims, credential.terms())
+    });
     let route = Route { thread_index, host, is_same_host, segment_bytes: send_queue.get_segment_bytes() };
     let max_write_bytes = if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES };
     let config = SessionConfig {

@@ -100,8 +100,17 @@ impl Node {
         std::thread::Builder::new().name("kvfence-store".into()).spawn(run_maintenance).map(drop)
     }
 
-    /// Replaces the tenants' quotas and maximum ages. They apply to committed blocks too.
+    /// Replaces the tenants' quotas and maximum ages, and the revoked tokens. They apply to committed blocks and to open
+    /// connections too.
     pub(crate) fn set_policies(&self, policies: Policies) {
+        self.security.send_if_modified(|security| {
+            let previous = std::mem::replace(&mut security.revoked_tokens, policies.revoked_tokens.clone());
+            let ids = Vec::from_iter(previous.difference(&policies.revoked_tokens));
+            if !ids.is_empty() {
+                tracing::warn!(?ids, "these tokens are no longer revoked");
+            }
+            previous != policies.revoked_tokens
+        });
         if self.state.store_context().set_policies(policies.clone()) {
             policies.log_limits();
         }
@@ -151,9 +160,11 @@ impl Node {
         }
     }
 
-    /// Replaces the security settings, which closes the connections of a removed secret.
+    /// Replaces the security settings except for the revoked tokens. That closes the connections of a removed secret.
     pub(crate) fn set_security(&self, security: ServerSecurity) {
-        self.security.send_replace(security);
+        self.security.send_modify(|current| {
+            *current = ServerSecurity { revoked_tokens: current.revoked_tokens.clone(), ..security };
+        });
     }
 }
 

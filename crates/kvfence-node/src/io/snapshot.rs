@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::membership::Phase;
@@ -36,6 +37,7 @@ impl NodeStatus {
                 read_clock(),
             );
         }
+        let revoked_tokens = node.subscribe_security().borrow().revoked_tokens.clone();
         Self {
             name: node.name().to_owned(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -52,6 +54,12 @@ impl NodeStatus {
             has_huge_pages: has_huge_pages(),
             is_retransmission_timeout_refused: kvfence_net::is_retransmission_timeout_refused(),
             unusable_file_count: kvfence_net::count_unusable_files(),
+            revoked_token_count: revoked_tokens.len() as u64,
+            // Ids are hashes themselves, and 48 bits are exact in a metric.
+            revoked_token_hash: revoked_tokens
+                .iter()
+                .fold(0, |hash, id| hash ^ u64::from_be_bytes(id.0) >> 16),
+            tokens: node.state().metrics().tokens.list_tokens(claims, SystemTime::now()),
             membership: collect_membership(node),
             moves: collect_moves(node),
             memory: MemoryStatus {

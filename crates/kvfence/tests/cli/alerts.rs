@@ -3,6 +3,7 @@
 mod disks;
 mod evaluation;
 mod rings;
+mod tokens;
 
 use std::os::unix::process::CommandExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -119,7 +120,8 @@ fn every_alert_has_a_test_and_a_runbook_entry() {
         let tests = concat!(
             include_str!("alerts.rs"),
             include_str!("alerts/disks.rs"),
-            include_str!("alerts/rings.rs")
+            include_str!("alerts/rings.rs"),
+            include_str!("alerts/tokens.rs")
         );
         assert!(tests.contains(&format!("\"{name}\"")), "{name} has no test");
         assert!(include_str!("../../../../docs/operations.md").contains(&format!("| `{name}`")), "{name}");

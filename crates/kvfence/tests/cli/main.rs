@@ -22,4 +22,5 @@ mod rotation;
 mod security;
 mod seeds;
 mod support;
+mod tokens;
 mod up;

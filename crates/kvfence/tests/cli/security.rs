@@ -16,7 +16,7 @@ fn secret_file_formats_give_the_same_token() {
     let directory = tempfile::tempdir().unwrap();
     let create_token = |content: String| {
         let path = write_file(directory.path(), "secret", &content);
-        expect_success(create_command("token --tenant acme --secret-file").arg(path))
+        expect_success(create_command("token --old-format --tenant acme --secret-file").arg(path))
     };
     let expected = create_token(SECRET.into());
     for content in
@@ -33,7 +33,8 @@ fn secret_command_prints_random_secrets_and_its_conversion_keeps_the_tokens() {
     let run_with_file = |arguments, content: &str| {
         expect_success(create_command(arguments).arg(write_file(directory.path(), "secret", content)))
     };
-    let create_token = |content: &str| run_with_file("token --tenant acme --secret-file", content);
+    let create_token =
+        |content: &str| run_with_file("token --old-format --tenant acme --secret-file", content);
     let [first, second] = [(); 2].map(|()| expect_success(&mut create_command("secret")));
     assert_ne!(create_token(&first), create_token(&second));
     assert_eq!(run_with_file("secret --convert", &first), first);
@@ -74,7 +75,7 @@ fn tokens_limit_tenants_and_rights_and_purge_removes_only_matching_blocks() {
         command
     };
     for token_flags in ["--tenant acme", "--tenant globex --admin"] {
-        expect_error(&mut create_purge_command(token_flags, ""), "does not permit");
+        expect_error(&mut create_purge_command(token_flags, ""), "`kvfence token --admin`");
     }
     assert_eq!(count_hits(), [PROMPT_BLOCKS; 3]);
     let output = expect_success(&mut create_purge_command("--tenant acme --admin", "--model-version V1"));

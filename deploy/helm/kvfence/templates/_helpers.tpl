@@ -83,8 +83,11 @@ securityContext:
 {{- end }}
 {{- end }}
 
-{{/* The nodes' configuration file, or nothing if `tenants` has no limit. */}}
-{{- define "kvfence.tenantLimits" -}}
+{{/* The keys of the nodes' configuration file. */}}
+{{- define "kvfence.reloadedSettings" -}}
+{{- with .Values.revokedTokens }}
+revoked_tokens = {{ toJson . }}
+{{- end }}
 {{- $tenants := .Values.tenants | default dict }}
 {{- range $key, $value := dict "default_tenant_quota" $tenants.defaultQuota "default_tenant_max_age" $tenants.defaultMaxAge }}
 {{- with $value }}

@@ -9,7 +9,9 @@
 {{- $memoryMiB = add $memoryMiB (div $node.memoryMiB 32) }}
 {{- end }}
 {{- $isDaemonSet := eq ($node.kind | default "StatefulSet") "DaemonSet" }}
-{{- $tenantLimits := include "kvfence.tenantLimits" . }}
+{{- $settings := include "kvfence.reloadedSettings" . }}
+{{- /* The file is mounted before it has a setting, so that a first revocation needs no restart. */}}
+{{- $hasConfig := or $settings (not (regexMatch "--config|KVFENCE_CONFIG" (toJson (list $node.extraArgs $node.extraEnv)))) }}
 {{- $coordinator := printf "embedded://%s-coordinator.%s.svc:7400" .Release.Name .Release.Namespace }}
 # The name resolves to every node, so it is the only seed that clients need.
 apiVersion: v1
@@ -25,14 +27,14 @@ spec:
   ports:
     - {name: data, port: 7401}
 ---
-{{- with $tenantLimits }}
+{{- if $hasConfig }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  name: {{ $.Release.Name }}
+  name: {{ .Release.Name }}
   labels: {{- $objectLabels | nindent 4 }}
 data:
-  node.toml: {{ printf "format = 2%s\n[end]\n" . | toJson }}
+  node.toml: {{ printf "format = 2%s\n[end]\n" $settings | toJson }}
 ---
 {{- end }}
 # Placement hashes the node names. A StatefulSet's pod names are stable, and so are the names of a DaemonSet's hosts.
@@ -91,7 +93,7 @@ spec:
             - --drain-timeout={{ $drainTimeoutSeconds }}s
             - {{ printf "--membership=%s" (.Values.membershipUrl | default $coordinator) | quote }}
             {{- include "kvfence.securityArguments" . | nindent 12 }}
-            {{- if $tenantLimits }}
+            {{- if $hasConfig }}
             - --config=/etc/kvfence/config/node.toml
             {{- end }}
             {{- range $index, $disk := $node.disks }}
@@ -130,7 +132,7 @@ spec:
           resources: {{ mergeOverwrite $resources ($node.resources | default dict) | toJson }}
           volumeMounts:
             {{- include "kvfence.volumeMounts" . | nindent 12 }}
-            {{- if $tenantLimits }}
+            {{- if $hasConfig }}
             - {name: config, mountPath: /etc/kvfence/config, readOnly: true}
             {{- end }}
             {{- range $index, $_ := $node.disks }}
@@ -141,7 +143,7 @@ spec:
             {{- end }}
       volumes:
         {{- include "kvfence.volumes" . | nindent 8 }}
-        {{- if $tenantLimits }}
+        {{- if $hasConfig }}
         - {name: config, configMap: {name: {{ .Release.Name }}}}
         {{- end }}
         {{- $claims := list }}

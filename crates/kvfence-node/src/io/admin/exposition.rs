@@ -36,6 +36,9 @@ fn list_samples(status: &NodeStatus) -> Vec<Sample> {
             drive.push_samples(&[("drive", &index.to_string())], &mut samples);
         }
     }
+    for token in &status.tokens {
+        token.push_samples(&[("token_id", &token.id)], &mut samples);
+    }
     for tenant in &status.tenants {
         tenant.push_samples(&[("tenant", &tenant.name)], &mut samples);
     }

@@ -1,7 +1,10 @@
-//! What the operator sets for each tenant.
+//! What the operator sets for tenants and tokens.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
+
+use kvfence_core::credential::TokenId;
 
 /// A limit with a default and exceptions for named tenants.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,7 +22,7 @@ impl<T: Copy> TenantLimits<T> {
     }
 }
 
-/// The tenants' limits. They can change while the node runs.
+/// The tenants' limits and the revoked tokens. They can change while the node runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Policies {
     /// The most arena bytes that a tenant holds.
@@ -28,6 +31,8 @@ pub struct Policies {
     pub disk_quotas: TenantLimits<u64>,
     /// The time after its put at which a block is no longer readable.
     pub max_ages: TenantLimits<Duration>,
+    /// The tokens that the node refuses.
+    pub revoked_tokens: Arc<BTreeSet<TokenId>>,
 }
 
 impl Policies {
@@ -40,6 +45,7 @@ impl Policies {
             disk_quota_bytes = ?self.disk_quotas.tenants,
             default_max_age = self.max_ages.default.map(tracing::field::debug),
             max_ages = ?self.max_ages.tenants,
+            revoked_tokens = ?self.revoked_tokens,
             "these quotas and maximum ages are in effect"
         );
     }
