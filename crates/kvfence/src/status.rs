@@ -60,6 +60,7 @@ fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
         "BLOCKS",
         "CONNECTIONS",
         "UPTIME",
+        "RELEASE",
         "MOVES",
     ];
     print_table(header, snapshots.iter().map(format_row))?;
@@ -112,21 +113,36 @@ fn format_disk_row(snapshot: &MemberSnapshot) -> Option<[String; 9]> {
     ])
 }
 
-fn format_row(snapshot: &MemberSnapshot) -> [String; 12] {
-    let [memory, used, blocks, connections, uptime] = match &snapshot.status {
+fn format_row(snapshot: &MemberSnapshot) -> [String; 13] {
+    let [memory, used, blocks, connections, uptime, release] = match &snapshot.status {
         Ok(status) => [
             ByteSize(status.memory.capacity_bytes).to_string(),
             format_percentage(status.memory.used_bytes as f64, status.memory.capacity_bytes as f64),
             status.memory.block_count.to_string(),
             status.connection_count.to_string(),
             humantime::format_duration(Duration::from_secs(status.uptime_seconds as u64)).to_string(),
+            status.version.clone(),
         ],
-        Err(_) => ["-"; 5].map(str::to_owned),
+        Err(_) => ["-"; 6].map(str::to_owned),
     };
     let member = &snapshot.member;
     let (name, address, state) =
         (member.name.to_string(), member.address.to_string(), snapshot.get_state().into());
     let (epoch, weight) = (snapshot.format_short_epoch(), member.weight.to_string());
     let (member_state, moves) = (snapshot.get_member_state().into(), snapshot.format_moves());
-    [name, address, state, member_state, epoch, weight, memory, used, blocks, connections, uptime, moves]
+    [
+        name,
+        address,
+        state,
+        member_state,
+        epoch,
+        weight,
+        memory,
+        used,
+        blocks,
+        connections,
+        uptime,
+        release,
+        moves,
+    ]
 }

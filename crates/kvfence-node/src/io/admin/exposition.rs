@@ -21,6 +21,12 @@ fn list_samples(status: &NodeStatus) -> Vec<Sample> {
         |name, help, labels, value| Sample { kind: Kind::Gauge, name, help, variant: None, labels, value };
     let (phase, lease_seconds) = (status.membership.phase.clone(), status.lease_remaining_seconds);
     let mut samples = vec![
+        create_gauge(
+            "release",
+            "1 for the version of the node's build.",
+            vec![("version", status.version.clone())],
+            1.0,
+        ),
         create_gauge("membership_phase", "1 for the current phase.", vec![("phase", phase)], 1.0),
         create_gauge("lease_remaining_seconds", "The lease time left.", vec![], lease_seconds.unwrap_or(0.0)),
     ];

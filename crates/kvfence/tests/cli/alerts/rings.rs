@@ -98,3 +98,37 @@ fn purge_after_a_restart_of_the_coordinator_names_its_wait_and_the_flag_that_end
     expect_success(&mut create_command(&format!("{purge} --old-nodes-stopped")));
     assert!(waiting_purge.wait_for_exit(TIMEOUT).unwrap().success());
 }
+
+#[test]
+fn node_that_restarts_on_another_store() {
+    let (mut cluster, other_store) = (start_cluster(3), start_cluster(0));
+    let addresses = Vec::from_iter(cluster.nodes.iter().map(|node| node.admin_address.clone()));
+    let (seed, healthy_scrape) = (cluster.nodes[0].address.clone(), scrape_metrics(&addresses));
+    cluster.nodes[2].spec.membership_url.clone_from(&other_store.membership_url);
+    cluster.respawn_node(2).unwrap();
+    wait_until("both rings have found the other", || {
+        scrape_metrics(&addresses)
+            .iter()
+            .filter(|(name, value)| name.contains("second_store") && **value == 1.0)
+            .count()
+            == 3
+    });
+    assert!(print_status(&seed).contains("in a second ring on another membership store"));
+    assert_eq!([0, 2].map(|index| fetch_page(&addresses[index], "/readyz").is_ok()), [true, false]);
+    expect_alerts(
+        [healthy_scrape.clone(), healthy_scrape, scrape_metrics(&addresses)],
+        &["KvfenceSecondRing"],
+    );
+
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut command = create_command(&format!("purge --seeds {seed} --tenant acme"));
+    command.stdout(Stdio::null()).stderr(log.reopen().unwrap());
+    let mut purge = Process::spawn(command).unwrap();
+    wait_until("the purge names its wait and the remedy", || {
+        let text = std::fs::read_to_string(&log).unwrap();
+        text.contains("serve in a second ring") && text.contains("another --cluster-name")
+    });
+    cluster.nodes[2].spec.arguments.push("--cluster-name=other".into());
+    cluster.respawn_node(2).unwrap();
+    assert!(purge.wait_for_exit(TIMEOUT).unwrap().success());
+}
