@@ -10,12 +10,13 @@ const NONCES: [[u8; 32]; 2] = [[1; 32], [2; 32]];
 
 fn is_accepted(secrets: &Secrets, token: &Token) -> bool {
     let proofs = token.create_proofs(Side::Client, &NONCES);
-    secrets.derive_token(token.claims().clone()).verify_proofs(Side::Client, &NONCES, &proofs)
+    secrets.select_proven(token.claims(), token.terms(), &NONCES, &proofs).is_some()
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let text = String::from_utf8_lossy(bytes);
-    for text in [text.to_string(), format!("kvf1.{}", URL_SAFE_NO_PAD.encode(bytes))] {
+    let encoded = URL_SAFE_NO_PAD.encode(bytes);
+    for text in [text.to_string(), format!("kvf1.{encoded}"), format!("kvf2.{encoded}")] {
         if let Ok(token) = text.parse::<Token>() {
             assert_eq!(token.encode().parse::<Token>().unwrap().claims(), token.claims());
             assert!(!is_accepted(&"a secret that the input lacks".parse().unwrap(), &token));

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Condvar, Once};
 use std::time::Duration;
 
-use kvfence_core::ring::Ring;
+use kvfence_core::ring::{MemberState, Ring};
 use kvfence_host_cache::{CacheKey, HostCache};
 use kvfence_net::ClientSecurity;
 use kvfence_net::clock::read_clock;
@@ -260,6 +260,10 @@ impl Resources {
                 logger.log(move || tracing::warn!(?seeds, %reason, ?detail, "cannot reach the cluster; calls miss until a node answers"));
             }
             Notice::RingConfirmed => logger.log(|| tracing::info!("the cluster is reachable again")),
+            // A node that has drained exits before an idle client has the ring without it.
+            Notice::BreakerOpened { member, reason } if member.state == MemberState::Standby => logger.log(move || {
+                tracing::info!(node = ?member.name, address = ?member.address, %reason, "node is unavailable while it leaves or joins");
+            }),
             Notice::BreakerOpened { member, reason } => logger.log(move || {
                 tracing::warn!(node = ?member.name, address = ?member.address, %reason, "node is unavailable");
             }),

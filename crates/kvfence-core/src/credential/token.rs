@@ -193,7 +193,6 @@ impl FromStr for Token {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match list_content_lines(text)[..] {
             [(_, line)] => decode_token(line).ok_or(CredentialError::MalformedToken),
-            [] => Err(CredentialError::MalformedToken),
             ref lines => Err(CredentialError::TokenCount(lines.len())),
         }
     }
