@@ -86,12 +86,7 @@ pub fn print_token(mut options: TokenOptions) -> Result<()> {
     let token = secrets.issue_token_with_terms(Claims { tenants, rights }, terms);
     print_line(token.encode())?;
     // The id is all that a revocation needs once the file has been handed out.
-    _ = writeln!(
-        io::stderr(),
-        "The token's id is {}, and it expires {}.",
-        format_ids(&token),
-        format_expiry(&token)
-    );
+    _ = writeln!(io::stderr(), "Issued token {} (expires: {}).", format_ids(&token), format_expiry(&token));
     Ok(())
 }
 

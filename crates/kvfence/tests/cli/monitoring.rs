@@ -8,6 +8,7 @@ use kvfence_local::{ClusterConfig, LocalCluster, Process, fetch_page};
 use serde_json::{Value, json};
 
 use crate::support::{create_cluster_config, expect_success, run_under_load, wait_until, write_file};
+use crate::tokens::Fixture;
 
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
@@ -57,9 +58,15 @@ fn every_dashboard_query_and_alert_selector_has_data_under_load() {
     let disk = Some((directory.path().into(), 128 << 20));
     let cluster = LocalCluster::start(ClusterConfig { disk, ..config }).unwrap();
     let targets: Vec<_> = cluster.nodes.iter().map(|node| &node.admin_address).collect();
+    // Only a cluster with a secret has tokens in use.
+    let secured = Fixture::start(1);
+    let _connection = secured.open_connection(0);
     let config = json!({
         "global": {"scrape_interval": "1s"},
-        "scrape_configs": [{"job_name": "kvfence", "static_configs": [{"targets": targets}]}],
+        "scrape_configs": [
+            {"job_name": "kvfence", "static_configs": [{"targets": targets}]},
+            {"job_name": "secured", "static_configs": [{"targets": [secured.cluster.nodes[0].admin_address]}]},
+        ],
     });
     write_file(directory.path(), "prometheus.yml", &config.to_string());
     let log_path = directory.path().join("log");
@@ -84,7 +91,7 @@ fn every_dashboard_query_and_alert_selector_has_data_under_load() {
         read_address().is_some_and(|address| fetch_page(&address, "/-/ready").is_ok())
     });
     let address = read_address().unwrap();
-    wait_until("Prometheus has scraped all nodes", || query_values(&address, "sum(up)") == [3.0]);
+    wait_until("Prometheus has scraped all nodes", || query_values(&address, "sum(up)") == [4.0]);
 
     let report = run_under_load(cluster.get_seeds(), Duration::from_secs(4), || {});
     wait_until("Prometheus has counted every hit", || {

@@ -1,13 +1,16 @@
 //! Tokens that expire or are revoked.
 
+use std::time::SystemTime;
+
 use kvfence_client::{BlockSource, Client, ClientConfig, Reason, Status};
+use kvfence_core::credential::{Claims, Rights, Secrets, Terms};
 use kvfence_local::{LocalCluster, fetch_page};
-use kvfence_net::TokenFile;
+use kvfence_net::{ClientSecurity, Connection, TokenFile, connect};
 use tempfile::TempDir;
 
 use crate::support::*;
 
-pub const SECRET: &str = "the-secret-of-the-token-tests";
+const SECRET: &str = "the-secret-of-the-token-tests";
 
 /// A cluster with a secret, in which each node has its own configuration file.
 pub struct Fixture {
@@ -27,6 +30,8 @@ impl Fixture {
         };
         let specs = (0..node_count).map(create_spec).collect();
         fixture.cluster.add_nodes(specs).unwrap();
+        (0..node_count).for_each(|index| fixture.cluster.wait_until_ready(index).unwrap());
+        fixture.cluster.wait_for_complete_rings().unwrap();
         fixture
     }
 
@@ -40,6 +45,17 @@ impl Fixture {
     fn issue_token(&self, name: &str, flags: &str) -> String {
         let mut command = create_command(&format!("token --secret-file secret --tenant acme {flags}"));
         write_file(self.directory.path(), name, &expect_success(command.current_dir(&self.directory)))
+    }
+
+    /// Connects to the first node with a token that is `age_seconds` old and expires in an hour.
+    pub fn open_connection(&self, age_seconds: u64) -> Connection {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let terms = Terms { serial: 1, issued_at: now - age_seconds, expires_at: Some(now + 3600) };
+        let claims = Claims { tenants: None, rights: Rights::Read };
+        let token = SECRET.parse::<Secrets>().unwrap().issue_token_with_terms(claims, Some(terms));
+        let security = ClientSecurity { token: Some(token), ..ClientSecurity::default() };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(connect(&self.cluster.nodes[0].address, &security)).unwrap()
     }
 
     pub fn print_status(&self) -> String {

@@ -27,7 +27,9 @@ fn find_cause(reason: Reason) -> Option<Cause> {
         | Reason::LeaseExpired
         | Reason::NoTarget => Cause::NodeFailed,
         Reason::DiskFailed => Cause::DiskFailed,
-        Reason::BadCredential | Reason::NotPermitted => Cause::Denied,
+        Reason::BadCredential | Reason::TokenExpired | Reason::TokenRevoked | Reason::NotPermitted => {
+            Cause::Denied
+        }
         Reason::QuotaExceeded => Cause::Quota,
         Reason::OutOfMemory => Cause::OutOfMemory,
         _ => Cause::Other,
