@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 
 use crate::arrival::TimestampedReader;
+use crate::credential::Credential;
 use crate::dial::try_addresses;
 use crate::low_water_mark::LowWaterMark;
 use crate::receiver::Receiver;
-use crate::revocation::Credential;
 use crate::sender::Sender;
 use crate::socket::{configure_socket, limit_retransmission_time, limit_same_host_send_buffer, open_stream};
 use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, SendQueue, ServerSecurity};

@@ -5,6 +5,7 @@ mod certificate_check;
 mod certificate_selection;
 pub mod clock;
 pub mod copy;
+mod credential;
 mod dial;
 mod error;
 #[cfg(target_arch = "x86_64")]
@@ -33,12 +34,13 @@ mod watched;
 mod workers;
 
 pub use certificate_check::CertificateCheck;
+pub use credential::Credential;
 pub use dial::connect_stream;
 pub use error::{HandshakeRefusal, NetError};
 pub use handshake::{Capabilities, Handshake, Role, accept, connect, refuse};
 pub use receiver::{Frame, Receiver};
 pub use resolver::resolve_address;
-pub use revocation::{Access, Credential};
+pub use revocation::Access;
 pub use scratch::erase_scratch_buffer;
 pub use security::{ClientSecurity, DEFAULT_CLUSTER_NAME, ServerSecurity};
 pub use send_queue::SendQueue;

@@ -1,66 +1,24 @@
 //! Ends a connection when its token expires or is revoked, or when the token's secret is removed.
 
 use std::sync::OnceLock;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use kvfence_core::credential::{Claims, Secrets, Terms, Token, TokenId};
+use kvfence_core::credential::Claims;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
+use crate::credential::Credential;
 use crate::handshake::accept_with_credential;
 use crate::{Connection, HandshakeRefusal, NetError, ServerSecurity};
 
 /// Timers do not follow a step of the wall clock, so a connection with an expiring token reads it at least this often.
 const WALL_CLOCK_INTERVAL: Duration = Duration::from_secs(5);
 
-/// What has authenticated a connection.
-pub struct Credential {
-    /// The secrets whose keys the client has proven to hold.
-    secrets: Secrets,
-    /// One for each of those secrets.
-    ids: Vec<TokenId>,
-    terms: Option<Terms>,
-}
-
-impl Credential {
-    /// `token` is the server's derivation from `secrets`, so a client cannot choose its id.
-    pub(crate) fn new(secrets: Secrets, token: &Token) -> Self {
-        Self { secrets, ids: token.list_ids(), terms: token.terms() }
-    }
-
-    /// Returns the token's id.
-    pub fn get_id(&self) -> TokenId {
-        self.ids[0]
-    }
-
-    /// The token's times, unless it has format 1.
-    pub fn terms(&self) -> Option<Terms> {
-        self.terms
-    }
-
-    /// Returns the time until the token expires, or why it is not valid.
-    pub(crate) fn check_validity(
-        &self,
-        security: &ServerSecurity,
-    ) -> Result<Option<Duration>, HandshakeRefusal> {
-        if !security.secrets.as_ref().is_some_and(|secrets| secrets.contains_any(&self.secrets)) {
-            return Err(HandshakeRefusal::InvalidToken);
-        }
-        if let Some(id) = self.ids.iter().find(|id| security.revoked_tokens.contains(id)) {
-            return Err(HandshakeRefusal::TokenRevoked { id: id.to_string() });
-        }
-        match self.terms.and_then(|terms| terms.find_remaining_time(SystemTime::now())) {
-            Some(Duration::ZERO) => Err(HandshakeRefusal::TokenExpired { id: self.get_id().to_string() }),
-            remaining => Ok(remaining),
-        }
-    }
-}
-
 /// The access of one connection to a server whose security settings can change.
 pub struct Access {
     security: watch::Receiver<ServerSecurity>,
     credential: OnceLock<Credential>,
-    has_credential: tokio::sync::Notify,
+    has_credential: Notify,
     /// Whether the connection exceeds the server's limit, so that only a node may use it.
     pub is_above_limit: bool,
 }

@@ -9,9 +9,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::keys::{self, RingKeys};
+use super::keys;
 use super::peer::{LeaseReport, PeerCall, PeerReply, PeerRequest};
-use super::records::{Sighting, Stored, Summary, delete_key, put_value};
+use super::records::{Sighting, Stored, Summary, delete_address, delete_key, put_address, put_value};
 use super::ring_cache::RingCache;
 use super::snapshot::Snapshot;
 use super::store::{Selector, Write};
@@ -24,16 +24,6 @@ use crate::time::Timestamp;
 pub(super) const MAX_ADDRESS_COUNT: usize = 32;
 /// The number of addresses that a process keeps for its next heartbeat. Its 16 neighbors fit.
 const MAX_UNSTORED_COUNT: usize = 20;
-
-/// Returns the write that makes the ring ask `address`.
-pub(super) fn put_address(keys: &RingKeys, address: &str) -> Write {
-    put_value(keys.format_address_key(keys::FORMER_MEMBERS, address), &())
-}
-
-/// Returns the writes that make the ring forget `address`.
-pub(super) fn delete_address(keys: &RingKeys, address: &str) -> [Write; 2] {
-    [keys::FORMER_MEMBERS, keys::SIGHTINGS].map(|kind| delete_key(keys.format_address_key(kind, address)))
-}
 
 fn has_member_at(cache: &RingCache, address: &str) -> bool {
     cache.get_ring().members.iter().any(|member| *member.address == *address)

@@ -235,6 +235,16 @@ pub(super) fn bump_member_version(keys: &RingKeys, nonce: u64) -> [Write; 2] {
     [bump_version(keys, nonce), put_value(keys.format_key(keys::MEMBER_VERSION), &())]
 }
 
+/// Returns the write that makes the ring ask the former member at `address`.
+pub(super) fn put_address(keys: &RingKeys, address: &str) -> Write {
+    put_value(keys.format_address_key(keys::FORMER_MEMBERS, address), &())
+}
+
+/// Returns the writes that make the ring forget `address`.
+pub(super) fn delete_address(keys: &RingKeys, address: &str) -> [Write; 2] {
+    [keys::FORMER_MEMBERS, keys::SIGHTINGS].map(|kind| delete_key(keys.format_address_key(kind, address)))
+}
+
 pub(super) fn require_absence(key: String) -> Condition {
     Condition { key, expected: None }
 }

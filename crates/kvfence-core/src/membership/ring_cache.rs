@@ -5,11 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::former_members::put_address;
 use super::keys::{self, RingKeys};
 use super::records::{
     FormatError, LostRegistration, Registration, Settings, Stage, Stored, bump_member_version, bump_version,
-    delete_key, put_value,
+    delete_key, put_address, put_value,
 };
 use super::ring_change::find_missed_changes;
 use super::snapshot::Snapshot;

@@ -6,15 +6,14 @@ use super::process::{Goal, Process};
 use super::view::{Action, View, ViewReads};
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::membership::directory::Directory;
-use crate::membership::former_members::delete_address;
 use crate::membership::interface::Phase;
 use crate::membership::keys::{self, RingKeys};
 use crate::membership::lease_keeper::LeaseKeeper;
 use crate::membership::monitor::HeartbeatSelection;
 use crate::membership::purge_log::PurgeLog;
 use crate::membership::records::{
-    Heartbeat, Registration, Settings, Stage, build_founding_transaction, bump_member_version, delete_key,
-    put_value, require_absence,
+    Heartbeat, Registration, Settings, Stage, build_founding_transaction, bump_member_version,
+    delete_address, delete_key, put_value, require_absence,
 };
 use crate::membership::ring_cache::Record;
 use crate::membership::snapshot::Snapshot;
