@@ -224,8 +224,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "secret-revocation": [
         Edit(
             "net/src/revocation.rs",
-            ".wait_for(|security| self.is_revoked(security))",
-            ".wait_for(|security| !$OFF && self.is_revoked(security))",
+            "Err(refusal) => return refusal,",
+            "Err(_) if $OFF => None, $OLD",
         )
     ],
     # A restore reuses an earlier probe's answer for the host cache, instead of asking the owner again.
