@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::cluster::{Cluster, SECOND, create_request};
+use crate::membership::PeerRequest;
 use crate::membership::store::MemoryStore;
 use crate::purge::{PurgeReply, PurgeWaitCause};
 
@@ -144,4 +145,27 @@ fn rejoins_and_wipes_of_one_store_show_no_second_ring() {
         });
     }
     assert!(cluster.complete_purge(0, &create_request(1, true)).0 < SECOND * 10);
+}
+
+#[test]
+fn address_that_arrives_in_the_final_wait_is_asked_and_its_sighting_restarts_that_wait() {
+    let mut cluster = Cluster::default();
+    cluster.add_nodes(2);
+    cluster.nodes[1].uses_second_store = true;
+    let mut cluster = cluster.start(0);
+    let now = cluster.now;
+    cluster.access_machine(0).start_purge(0, create_request(1, true), now);
+    cluster.run_for(SECOND * 6);
+    let now = cluster.now;
+    cluster.access_machine(0).handle_peer_request(&PeerRequest::GetLease { address: "1".into() }, now);
+    cluster.wait_until(SECOND * 5, |cluster| cluster.get_statistics(0).has_second_store);
+    assert_eq!(cluster.get_statistics(0).pending_purge_count, 1);
+
+    // The new process has no lease, and does not know of its predecessor's grants.
+    cluster.restart_node(1);
+    cluster.nodes[1].reaches_store = false;
+    cluster.wait_until(SECOND * 6, |cluster| !cluster.get_statistics(0).has_second_store);
+    let duration =
+        cluster.wait_until(SECOND * 9, |cluster| cluster.get_statistics(0).pending_purge_count == 0);
+    assert!(duration >= SECOND * 6, "{duration:?}");
 }
