@@ -18,13 +18,14 @@ use kvfence_core::membership::RestartKey;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
+use kvfence_disk::completion::ReadCompletion;
 use kvfence_disk::io::checkpoint::{ImportedIndex, write_checkpoint};
 use kvfence_disk::io::{
     Device, DiskTier, DriveFile, Host, PinnedBlock, READER_THREAD_COUNT, ReadBuffer, SecretMemory,
     create_state,
 };
 use kvfence_disk::layout::{DriveLayout, PAGE_BYTES, compute_record_bytes};
-use kvfence_disk::state::{Config, ENTRY_BYTES, FinishedRead, Offer, ReadFailure, WaiterId, WriteCause};
+use kvfence_disk::state::{Config, ENTRY_BYTES, Offer, ReadFailure, WaiterId, WriteCause};
 use parking_lot::Mutex;
 use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -113,15 +114,11 @@ impl Host for Store {
         self.buffers.lock().pop_front()
     }
 
-    fn complete_read(
-        &self,
-        _: BlockName,
-        finish: impl FnOnce(TenantLimits) -> FinishedRead<(BlockInfo, Buffer)>,
-    ) {
+    fn complete_reads(&self, mut completion: ReadCompletion<Buffer>) {
         let mut buffers = self.buffers.lock();
-        let result = finish(TenantLimits::default()).result.map(|(_, buffer)| buffers.push_back(buffer));
-        drop(buffers);
-        _ = self.answers.send(result);
+        for read in completion.finish(TenantLimits::default(), self.get_time()) {
+            _ = self.answers.send(read.result.map(|block| buffers.push_back(block.buffer)));
+        }
     }
 
     fn fail_reads(&self, _: Vec<WaiterId>, failure: ReadFailure) {

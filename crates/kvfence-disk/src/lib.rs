@@ -9,6 +9,7 @@
 //! |---|---|
 //! | [`state`] | Every decision, without a thread, file or clock |
 //! | [`shared_state`] | The lock around it, which the store and the threads share |
+//! | [`completion`] | The end of a batch of reads, under the store's lock |
 //! | [`io`] | The files, the threads, the cipher and the checkpoint |
 //! | [`block`], [`layout`] | The types and sizes that both share |
 //!
@@ -55,6 +56,7 @@
 //! - A quota removes the tenant's oldest blocks, whether they are in use or not.
 
 pub mod block;
+pub mod completion;
 pub mod io;
 pub mod layout;
 pub mod shared_state;

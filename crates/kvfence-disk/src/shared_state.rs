@@ -3,16 +3,33 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::block::TenantLimits;
 use crate::state::DiskState;
 
+/// Wakes idle threads one at a time. Each takes its work, and wakes the next only if some remains.
+#[derive(Default)]
+pub(crate) struct WorkSignal {
+    condvar: Condvar,
+    /// Whether a thread has been woken and has yet to look for work. It changes only under the state's lock.
+    is_pending: AtomicBool,
+}
+
+impl WorkSignal {
+    fn wake_thread(&self, has_work: impl FnOnce() -> bool) {
+        if !self.is_pending.load(Ordering::Relaxed) && has_work() {
+            self.is_pending.store(self.condvar.notify_one(), Ordering::Relaxed);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct DriveSignals {
-    pub(crate) read_work: Condvar,
-    pub(crate) write_work: Condvar,
+    pub(crate) read_work: WorkSignal,
+    pub(crate) write_work: WorkSignal,
 }
 
 /// A [`DiskState`] with its lock. It starts no thread, so a simulation can use it too.
@@ -51,10 +68,11 @@ impl SharedState {
         }
     }
 
-    /// Calls `poll` after each wake-up by `signal`, until it returns a value or the tier is closed.
+    /// Calls `poll` at once and `batch_delay` after each wake-up by `signal`, until it returns a value or the tier is closed.
     pub(crate) fn wait_for_work<T>(
         &self,
-        signal: &Condvar,
+        signal: &WorkSignal,
+        batch_delay: Duration,
         mut poll: impl FnMut(&mut DiskState) -> Option<T>,
     ) -> Option<T> {
         let mut guard = self.lock();
@@ -62,7 +80,11 @@ impl SharedState {
             if let Some(work) = poll(&mut guard) {
                 return Some(work);
             }
-            signal.wait(&mut guard.state);
+            signal.condvar.wait(&mut guard.state);
+            if !batch_delay.is_zero() {
+                MutexGuard::unlocked(&mut guard.state, || std::thread::sleep(batch_delay));
+            }
+            signal.is_pending.store(false, Ordering::Relaxed);
         }
         None
     }
@@ -73,8 +95,8 @@ impl SharedState {
         guard.close();
         self.is_closed.store(true, Ordering::Relaxed);
         for signals in &self.signals {
-            signals.read_work.notify_all();
-            signals.write_work.notify_all();
+            signals.read_work.condvar.notify_all();
+            signals.write_work.condvar.notify_all();
         }
     }
 }
@@ -103,12 +125,8 @@ impl DerefMut for StateGuard<'_> {
 impl Drop for StateGuard<'_> {
     fn drop(&mut self) {
         for (drive_index, signals) in self.signals.iter().enumerate() {
-            if self.state.has_read_work(drive_index) {
-                signals.read_work.notify_one();
-            }
-            if self.state.has_write_work(drive_index) {
-                signals.write_work.notify_one();
-            }
+            signals.read_work.wake_thread(|| self.state.has_read_work(drive_index));
+            signals.write_work.wake_thread(|| self.state.has_write_work(drive_index));
         }
     }
 }

@@ -8,7 +8,7 @@
 //! | Job | Steps |
 //! |---|---|
 //! | [`WriteJob`] | [`DiskState::poll_write`], encrypt, [`DiskState::store_secret`], write, [`DiskState::finish_write`] |
-//! | [`ReadJob`] | [`DiskState::poll_read`], read, [`DiskState::load_secret`], decrypt, [`DiskState::finish_read`] |
+//! | [`ReadJob`] | [`DiskState::poll_read`], [`DiskState::extend_read`], read, [`DiskState::load_secret`], decrypt, [`DiskState::finish_read`] |
 //!
 //! A job holds no key, so a stalled call delays no erasure. It pins its segments, so no later write reaches them.
 

@@ -3,8 +3,9 @@
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 
-use crate::block::{BlockInfo, BlockName, TenantLimits};
-use crate::state::{FinishedRead, ReadFailure, WaiterId};
+use crate::block::BlockName;
+use crate::completion::ReadCompletion;
+use crate::state::{ReadFailure, WaiterId};
 
 /// A committed block that stays in place and unchanged until this value is dropped.
 pub trait PinnedBlock {
@@ -37,15 +38,9 @@ pub trait Host: Send + Sync + 'static {
     /// must not contain another block's bytes. A buffer that the tier drops may contain plaintext.
     fn allocate_buffer(&self, name: BlockName) -> Option<Self::Buffer>;
 
-    /// Ends a read. The host takes its store's lock, calls `finish` with the tenant's current limits, inserts the
-    /// block if there is one, and only then releases the lock and answers the waiters.
-    ///
-    /// `finish` is the only way to the bytes. The reader thread panics if it is not called.
-    fn complete_read(
-        &self,
-        name: BlockName,
-        finish: impl FnOnce(TenantLimits) -> FinishedRead<(BlockInfo, Self::Buffer)>,
-    );
+    /// Ends a batch of reads. The host takes its store's lock, calls [`ReadCompletion::finish`], inserts the blocks, and
+    /// only then releases the lock and answers the waiters.
+    fn complete_reads(&self, completion: ReadCompletion<Self::Buffer>);
 
     /// Answers requests that have ended without a read.
     fn fail_reads(&self, waiters: Vec<WaiterId>, failure: ReadFailure);

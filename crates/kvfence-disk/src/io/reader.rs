@@ -2,15 +2,16 @@
 
 use std::io::IoSliceMut;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::cipher::SealedRecord;
 use super::device::{Device, check_transfer};
 use super::host::{Host, ReadBuffer};
 use super::memory::SecretMemory;
-use crate::block::BlockName;
+use crate::completion::ReadCompletion;
 use crate::layout::{SECTOR_BYTES, compute_record_bytes};
 use crate::shared_state::SharedState;
-use crate::state::{FinishedRead, ReadFailure, ReadJob, ReadStep};
+use crate::state::{ReadFailure, ReadJob, ReadStep, RecordSecret, WaiterId};
 
 pub(super) struct Reader<H> {
     pub(super) shared: Arc<SharedState>,
@@ -23,59 +24,83 @@ pub(super) struct Reader<H> {
     pub(super) scratch: SecretMemory,
 }
 
+/// A job with its buffer, until it fails.
+type Read<B> = (ReadJob, Result<B, ReadFailure>);
+
 impl<H: Host> Reader<H> {
     pub(super) fn run(mut self) {
-        while let Some(step) = self.wait_for_step() {
-            match step {
-                ReadStep::Read(job) => self.run_job(job),
-                ReadStep::NotFound(waiters) => self.host.fail_reads(waiters, ReadFailure::NotFound),
-                ReadStep::Idle => unreachable!("the wait ends only with work"),
+        while let Some(work) = self.wait_for_work() {
+            match work {
+                Ok(jobs) => self.run_batch(jobs),
+                Err(waiters) => self.host.fail_reads(waiters, ReadFailure::NotFound),
             }
         }
     }
 
-    fn wait_for_step(&self) -> Option<ReadStep> {
-        self.shared.wait_for_work(&self.shared.signals[self.drive_index].read_work, |state| {
-            Some(state.poll_read(self.drive_index, self.host.get_time()))
-                .filter(|step| !matches!(step, ReadStep::Idle))
+    /// Returns a batch, or the waiters of a record that no longer exists.
+    fn wait_for_work(&self) -> Option<Result<Vec<ReadJob>, Vec<WaiterId>>> {
+        self.shared.wait_for_work(&self.shared.signals[self.drive_index].read_work, Duration::ZERO, |state| {
+            let now = self.host.get_time();
+            match state.poll_read(self.drive_index, now) {
+                ReadStep::Read(job) => Some(Ok(state.extend_read(job, now))),
+                ReadStep::NotFound(waiters) => Some(Err(waiters)),
+                ReadStep::Idle => None,
+            }
         })
     }
 
-    fn run_job(&mut self, job: ReadJob) {
-        let (namespace, key) = (job.name().namespace.clone(), *job.name().key);
-        let mut buffer = self.host.allocate_buffer(job.name());
-        let outcome =
-            buffer.as_mut().map_or(Err(ReadFailure::Overloaded), |buffer| self.read_record(&job, buffer));
-        let (mut is_finished, now) = (false, self.host.get_time());
-        self.host.complete_read(BlockName { namespace: &namespace, key: &key }, |limits| {
-            is_finished = true;
-            let FinishedRead { waiters, result } = self.shared.lock().finish_read(job, outcome, limits, now);
-            // After a failure, the buffer stays here and is released outside the host's lock.
-            let result = result.map(|info| (info, buffer.take().expect("a successful read has a buffer")));
-            FinishedRead { waiters, result }
-        });
-        assert!(is_finished, "Host::complete_read did not call finish");
+    fn run_batch(&mut self, jobs: Vec<ReadJob>) {
+        let allocate_buffer = |job: ReadJob| {
+            let buffer = self.host.allocate_buffer(job.name()).ok_or(ReadFailure::Overloaded);
+            (job, buffer)
+        };
+        let mut reads: Vec<_> = jobs.into_iter().map(allocate_buffer).collect();
+        let runs = reads.chunk_by_mut(|(_, left), (_, right)| left.is_ok() == right.is_ok());
+        runs.filter(|run| run[0].1.is_ok()).for_each(|run| self.read_records(run));
+        let state = self.shared.lock();
+        let secrets: Vec<_> = reads.iter().map(|(job, _)| state.load_secret(job)).collect();
+        drop(state);
+        for ((job, result), secret) in reads.iter_mut().zip(&secrets) {
+            if let Ok(buffer) = result
+                && let Err(failure) = self.open_record(job, buffer, secret.as_ref())
+            {
+                *result = Err(failure);
+            }
+        }
+        drop(secrets);
+        self.host.complete_reads(ReadCompletion::new(&self.shared, reads));
     }
 
-    fn read_record(&mut self, job: &ReadJob, buffer: &mut H::Buffer) -> Result<(), ReadFailure> {
-        let block_bytes = job.name().namespace.block_bytes;
+    /// Reads adjacent records in one call. After an error it reads each by itself, so that only the damaged ones fail.
+    fn read_records(&mut self, reads: &mut [Read<H::Buffer>]) {
+        let (offset, block_bytes) = (reads[0].0.offset(), reads[0].0.name().namespace.block_bytes);
         let (record_bytes, body_bytes) =
             (compute_record_bytes(block_bytes), block_bytes.next_multiple_of(SECTOR_BYTES));
-        let mut slices = take_slices(buffer, body_bytes);
-        let trailer = &mut self.trailer[..record_bytes - body_bytes];
-        let mut vectors: Vec<_> = slices.iter_mut().map(|slice| IoSliceMut::new(slice)).collect();
-        vectors.extend((!trailer.is_empty()).then(|| IoSliceMut::new(trailer)));
-        if !check_transfer(
-            "read",
-            job.offset(),
-            record_bytes,
-            self.device.read_at(&mut vectors, job.offset()),
-        ) {
-            return Err(ReadFailure::DriveFailed);
+        let (trailer, byte_count) =
+            (&mut self.trailer[..record_bytes - body_bytes], record_bytes * reads.len());
+        assert!(trailer.is_empty() || reads.len() == 1, "a record with a trailer is read by itself");
+        let buffers = reads.iter_mut().map(|(_, buffer)| buffer.as_mut().expect("each read has a buffer"));
+        let slices = buffers.flat_map(|buffer| take_slices(buffer, body_bytes));
+        let mut vectors: Vec<_> =
+            slices.chain((!trailer.is_empty()).then_some(trailer)).map(IoSliceMut::new).collect();
+        if !check_transfer("read", offset, byte_count, self.device.read_at(&mut vectors, offset)) {
+            match reads {
+                [(_, result)] => *result = Err(ReadFailure::DriveFailed),
+                _ => reads.chunks_mut(1).for_each(|read| self.read_records(read)),
+            }
         }
-        let secret = self.shared.lock().load_secret(job).ok_or(ReadFailure::NotFound)?;
-        let record = SealedRecord { slices: &mut slices, trailer, block_bytes };
-        let checksum = record.open(&secret, job.name().key, &mut self.scratch);
+    }
+
+    fn open_record(
+        &mut self,
+        job: &ReadJob,
+        buffer: &mut H::Buffer,
+        secret: Option<&RecordSecret>,
+    ) -> Result<(), ReadFailure> {
+        let block_bytes = job.name().namespace.block_bytes;
+        let mut slices = take_slices(buffer, block_bytes.next_multiple_of(SECTOR_BYTES));
+        let record = SealedRecord { slices: &mut slices, trailer: &self.trailer, block_bytes };
+        let checksum = record.open(secret.ok_or(ReadFailure::NotFound)?, job.name().key, &mut self.scratch);
         if checksum != Some(job.checksum()) {
             tracing::warn!(
                 offset = job.offset(),

@@ -2,6 +2,7 @@
 
 use std::io::IoSliceMut;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::cipher::seal_record;
 use super::device::{Device, check_transfer};
@@ -10,6 +11,9 @@ use super::memory::SecretMemory;
 use crate::block::BlockName;
 use crate::shared_state::SharedState;
 use crate::state::{RecordSource, RecordWrite, WriteJob, WriteOutcome, WriteStep};
+
+/// An idle writer starts this long after a commit, so that the other small blocks of the same store share its call.
+const BATCH_DELAY: Duration = Duration::from_millis(2);
 
 pub(super) struct Writer<H> {
     pub(super) shared: Arc<SharedState>,
@@ -31,7 +35,7 @@ impl<H: Host> Writer<H> {
     }
 
     fn wait_for_step(&self) -> Option<WriteStep> {
-        self.shared.wait_for_work(&self.shared.signals[self.drive_index].write_work, |state| {
+        self.shared.wait_for_work(&self.shared.signals[self.drive_index].write_work, BATCH_DELAY, |state| {
             Some(state.poll_write(self.drive_index, self.host.get_time()))
                 .filter(|step| !matches!(step, WriteStep::Idle))
         })

@@ -40,6 +40,13 @@ pub(super) enum Stage {
     Stored,
 }
 
+/// Towards higher or lower offsets.
+#[derive(Clone, Copy)]
+pub(super) enum Direction {
+    Forward,
+    Backward,
+}
+
 pub(super) struct Entry {
     pub(super) key: BlockKey,
     pub(super) info: BlockInfo,
@@ -375,6 +382,18 @@ impl Index {
         let from_next = if next == NO_SLOT { &mut list.last } else { &mut self.get_mut(next).previous };
         assert_eq!(std::mem::replace(from_next, previous), slot, "the entry is in another list");
         list.length -= 1;
+    }
+
+    /// Returns the neighbour of a record in its segment's list, if it has the same partition and no gap separates them.
+    pub(super) fn find_adjacent_record(&self, slot: u32, direction: Direction) -> Option<EntryId> {
+        let (entry, record_bytes) = (self.get(slot), self.count_record_bytes(slot));
+        let (other_slot, offset) = match direction {
+            Direction::Forward => (entry.next, entry.offset + record_bytes),
+            Direction::Backward => (entry.previous, entry.offset.checked_sub(record_bytes)?),
+        };
+        let other = self.entries.get(other_slot as usize)?;
+        (other.partition_slot == entry.partition_slot && other.offset == offset)
+            .then(|| self.get_id(other_slot))
     }
 
     pub(super) fn iter_list(&self, list: &EntryList) -> impl Iterator<Item = u32> {

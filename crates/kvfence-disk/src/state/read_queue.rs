@@ -123,13 +123,7 @@ impl ReadQueue {
 
     /// Marks the result of [`Self::peek`] as in flight.
     pub(super) fn start(&mut self, id: EntryId) {
-        let read = self.reads.get_mut(&id).expect("the read is queued");
-        let queue = self.tenants.get_mut(&read.tenant).expect("a queued read has a tenant");
-        queue.remove(read.priority.take().expect("the read is queued"), read.byte_count);
-        self.virtual_time = queue.start;
-        queue.start += read.byte_count;
-        self.by_start.remove(&(self.virtual_time, read.tenant.clone()));
-        self.by_start.insert((queue.start, read.tenant.clone()));
+        self.virtual_time = self.dequeue(id).expect("the read is queued");
         while let Some((_, tenant)) = self.by_start.first()
             && self.tenants[tenant].reads.is_empty()
             && self.tenants[tenant].start <= self.virtual_time
@@ -137,6 +131,24 @@ impl ReadQueue {
             self.tenants.remove(tenant);
             self.by_start.pop_first();
         }
+    }
+
+    /// Marks the read of `id` as in flight before its turn, if it is queued. Its tenant's next turn is that much later.
+    pub(super) fn try_start_early(&mut self, id: EntryId) -> bool {
+        self.dequeue(id).is_some()
+    }
+
+    /// Charges a queued read to its tenant, and returns the virtual time of its start.
+    fn dequeue(&mut self, id: EntryId) -> Option<u64> {
+        let read = self.reads.get_mut(&id)?;
+        let priority = read.priority.take()?;
+        let queue = self.tenants.get_mut(&read.tenant).expect("a queued read has a tenant");
+        queue.remove(priority, read.byte_count);
+        let start = queue.start;
+        queue.start += read.byte_count;
+        self.by_start.remove(&(start, read.tenant.clone()));
+        self.by_start.insert((queue.start, read.tenant.clone()));
+        Some(start)
     }
 
     /// Removes a read, queued or in flight, and returns its waiters.

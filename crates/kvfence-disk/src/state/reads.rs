@@ -7,12 +7,15 @@ use kvfence_core::time::Timestamp;
 
 use super::disk_state::DiskState;
 use super::health::Call;
-use super::index::EntryId;
+use super::index::{Direction, EntryId};
 use super::log::SegmentPin;
 use super::read_queue::WaiterId;
 use super::secrets::RecordSecret;
 use crate::block::{BlockInfo, BlockName, TenantLimits};
 use crate::layout::compute_record_bytes;
+
+/// Adjacent records are read together up to this size. A drive transfers it in about the latency of one call.
+const MAX_BATCH_BYTES: u64 = 512 << 10;
 
 /// Why a request gets no bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -119,14 +122,39 @@ impl DiskState {
     /// Returns a drive's next read. The offset is resolved now, so a queued read follows a copied record.
     pub fn poll_read(&mut self, drive_index: usize, now: Timestamp) -> ReadStep {
         let Some(id) = self.find_next_read(drive_index) else { return ReadStep::Idle };
-        let drive = &mut self.drives[drive_index];
+        let reads = &mut self.drives[drive_index].reads;
         if !self.index.is_live(id) {
-            return ReadStep::NotFound(drive.reads.remove(id));
+            return ReadStep::NotFound(reads.remove(id));
         }
-        let entry = self.index.get(id.slot);
-        drive.reads.start(id);
+        reads.start(id);
+        ReadStep::Read(self.create_read_job(id, drive_index, now))
+    }
+
+    /// Starts the queued reads of the same namespace whose records adjoin that of `job`, which [`Self::poll_read`] has
+    /// just returned. Returns all jobs by offset, without a gap. The blocks of one store are usually adjacent, so a
+    /// run of small blocks costs one call, one wake-up and one hold of each lock.
+    pub fn extend_read(&mut self, job: ReadJob, now: Timestamp) -> Vec<ReadJob> {
+        let (drive_index, record_bytes) = (job.drive_index, self.index.count_record_bytes(job.id.slot));
+        let mut jobs = vec![job];
+        for direction in [Direction::Forward, Direction::Backward] {
+            while (jobs.len() as u64 + 1) * record_bytes <= MAX_BATCH_BYTES
+                && self.has_read_memory(drive_index, record_bytes)
+                && let Some(id) = self.index.find_adjacent_record(jobs[jobs.len() - 1].id.slot, direction)
+                && self.drives[drive_index].reads.try_start_early(id)
+            {
+                jobs.push(self.create_read_job(id, drive_index, now));
+            }
+            // The first job becomes the last, from which the search continues.
+            jobs.reverse();
+        }
+        jobs.sort_unstable_by_key(ReadJob::offset);
+        jobs
+    }
+
+    fn create_read_job(&mut self, id: EntryId, drive_index: usize, now: Timestamp) -> ReadJob {
+        let (drive, entry) = (&mut self.drives[drive_index], self.index.get(id.slot));
         drive.read_meter.begin_read(self.index.count_record_bytes(id.slot), now);
-        ReadStep::Read(ReadJob {
+        ReadJob {
             namespace: self.index.get_partition(id.slot).namespace.clone(),
             key: entry.key,
             checksum: entry.info.checksum,
@@ -135,7 +163,7 @@ impl DiskState {
             drive_index,
             pin: drive.log.pin(entry.offset),
             call: drive.monitor.begin_call(now),
-        })
+        }
     }
 
     /// Returns the secret of a job's record, unless that has been removed or purged. Call it after the I/O.
@@ -176,8 +204,12 @@ impl DiskState {
     fn find_next_read(&self, drive_index: usize) -> Option<EntryId> {
         let drive = Some(&self.drives[drive_index]).filter(|drive| drive.is_healthy())?;
         let (id, record_bytes) = drive.reads.peek()?;
-        let in_flight_bytes = drive.read_meter.in_flight_bytes;
+        self.has_read_memory(drive_index, record_bytes).then_some(id)
+    }
+
+    fn has_read_memory(&self, drive_index: usize, record_bytes: u64) -> bool {
+        let in_flight_bytes = self.drives[drive_index].read_meter.in_flight_bytes;
         let max_bytes = self.config.read_buffer_bytes / self.drives.len() as u64;
-        (in_flight_bytes == 0 || in_flight_bytes + record_bytes <= max_bytes).then_some(id)
+        in_flight_bytes == 0 || in_flight_bytes + record_bytes <= max_bytes
     }
 }

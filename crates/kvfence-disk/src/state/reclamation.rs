@@ -64,6 +64,7 @@ impl Reclamation {
                 self.removals.push(id);
             }
         }
-        self.copies.reverse();
+        // Records that were adjacent stay so, and can still be read in one call.
+        self.copies.sort_unstable_by_key(|&(id, _)| Reverse(index.get(id.slot).offset));
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvfence_disk::block::AgeOrigin;
 use kvfence_disk::io::WRITER_THREAD_COUNT;
-use kvfence_disk::state::{Config, DriveHealth, Offer, RETRY_DELAY, ReadFailure};
+use kvfence_disk::state::{Config, DriveHealth, Offer, RETRY_DELAY, ReadFailure, WaiterId};
 use parking_lot::Mutex;
 use rand::prelude::*;
 use rustix::io::Errno;
@@ -97,6 +97,33 @@ fn t5_a_failed_write_lists_nothing_and_a_new_store_succeeds() {
         fixture.store_block(&block);
         fixture.read_block(&block).unwrap();
     }
+}
+
+#[test]
+fn adjacent_records_take_one_call_and_an_error_removes_only_the_damaged_one() {
+    let fixture = Fixture::new(create_config(4, 16 * BLOCK_BYTES));
+    let blocks = fixture.store_blocks(0..10);
+    let read_together = |first_waiter: u64| {
+        let (mut state, waiters) = (fixture.tier.lock(), (first_waiter..).map(WaiterId).zip(&blocks));
+        for (waiter, block) in waiters.clone() {
+            state.request_read(block.name(), Default::default(), waiter, 0).unwrap();
+        }
+        drop(state);
+        Vec::from_iter(waiters.map(|(waiter, block)| fixture.verify_answer(waiter, block)))
+    };
+    assert_eq!((read_together(0), fixture.device.read_count.load(SeqCst)), (vec![Ok(()); 10], 1));
+    // The batch's call fails, and then that of its third record.
+    let call_count = AtomicUsize::new(0);
+    fixture.device.set_hook(move |_| {
+        [0, 3].contains(&call_count.fetch_add(1, SeqCst)).then_some(Fault::Error(Errno::IO))
+    });
+    let mut expected = [Ok(()); 10];
+    expected[2] = Err(ReadFailure::DriveFailed);
+    assert_eq!(read_together(100), expected);
+    assert_eq!(
+        Vec::from_iter(blocks.iter().map(|block| fixture.has_record(block))),
+        expected.map(|result| result.is_ok())
+    );
 }
 
 #[test]

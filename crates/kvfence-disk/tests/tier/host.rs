@@ -11,6 +11,7 @@ use kvfence_core::location::Placement;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
+use kvfence_disk::completion::{LoadedBlock, ReadCompletion};
 use kvfence_disk::io::{Host, PinnedBlock, ReadBuffer, SecretMemory};
 use kvfence_disk::layout::{PAGE_BYTES, SECTOR_BYTES};
 use kvfence_disk::state::{FinishedRead, ReadFailure, WaiterId};
@@ -155,23 +156,21 @@ impl Host for TestHost {
             .then(|| Buffer { pieces, _counted: Counted::new(&self.buffer_count) })
     }
 
-    fn complete_read(
-        &self,
-        name: BlockName,
-        finish: impl FnOnce(TenantLimits) -> FinishedRead<(BlockInfo, Buffer)>,
-    ) {
+    fn complete_reads(&self, mut completion: ReadCompletion<Buffer>) {
         let mut store = self.store.lock();
-        let FinishedRead { waiters, result } = finish(store.limits);
-        let answer = result.map(|(info, buffer)| {
-            let mut bytes = Vec::from_iter(buffer.pieces.iter().map(|piece| &**piece)).concat();
-            assert!(
-                bytes.drain(name.namespace.block_bytes..).all(|byte| byte == 0),
-                "the padding is not zeroed"
-            );
-            store.check_hit.iter().for_each(|check_hit| check_hit(name, info, &bytes));
-            (info, bytes)
-        });
-        store.answer_waiters(waiters, &answer);
+        for FinishedRead { waiters, result } in completion.finish(store.limits, self.get_time()) {
+            let answer = result.map(|LoadedBlock { key, info, buffer }| {
+                let name = BlockName { namespace: completion.namespace(), key: &key };
+                let mut bytes = Vec::from_iter(buffer.pieces.iter().map(|piece| &**piece)).concat();
+                assert!(
+                    bytes.drain(name.namespace.block_bytes..).all(|byte| byte == 0),
+                    "the padding is not zeroed"
+                );
+                store.check_hit.iter().for_each(|check_hit| check_hit(name, info, &bytes));
+                (info, bytes)
+            });
+            store.answer_waiters(waiters, &answer);
+        }
         self.answered.notify_all();
     }
 

@@ -6,10 +6,11 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
-use kvfence_disk::block::{BlockInfo, BlockName, TenantLimits};
+use kvfence_disk::block::{BlockName, TenantLimits};
+use kvfence_disk::completion::ReadCompletion;
 use kvfence_disk::io::{Device, DiskTier, DriveFile, Host, PinnedBlock, ReadBuffer, create_state};
 use kvfence_disk::shared_state::SharedState;
-use kvfence_disk::state::{DriveHealth, FinishedRead, ReadFailure, WaiterId};
+use kvfence_disk::state::{DriveHealth, ReadFailure, WaiterId};
 use kvfence_net::clock::read_clock;
 
 use crate::arena::{Allocation, check_available_memory};
@@ -105,14 +106,10 @@ impl Host for DiskHost {
         self.0.upgrade()?.get_store()?.allocate_read_buffer(name)
     }
 
-    fn complete_read(
-        &self,
-        name: BlockName,
-        finish: impl FnOnce(TenantLimits) -> FinishedRead<(BlockInfo, Allocation)>,
-    ) {
+    fn complete_reads(&self, mut completion: ReadCompletion<Allocation>) {
         match self.0.upgrade() {
-            Some(node) => node.complete_disk_read(name, finish, read_clock()),
-            None => _ = finish(TenantLimits::default()),
+            Some(node) => node.complete_disk_reads(completion, read_clock()),
+            None => _ = completion.finish(TenantLimits::default(), read_clock()),
         }
     }
 

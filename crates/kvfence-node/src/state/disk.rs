@@ -3,37 +3,29 @@
 //! The tier's threads and the simulation call the same methods.
 
 use kvfence_core::time::Timestamp;
-use kvfence_disk::block::{BlockInfo, BlockName, TenantLimits};
+use kvfence_disk::block::TenantLimits;
+use kvfence_disk::completion::ReadCompletion;
 use kvfence_disk::state::{FinishedRead, ReadFailure, WaiterId};
 
 use crate::arena::Allocation;
 use crate::state::node::NodeState;
 
 impl NodeState {
-    /// Ends a read as [`kvfence_disk::io::Host::complete_read`] says.
-    pub fn complete_disk_read(
-        &self,
-        name: BlockName,
-        finish: impl FnOnce(TenantLimits) -> FinishedRead<(BlockInfo, Allocation)>,
-        now: Timestamp,
-    ) {
-        let FinishedRead { waiters, result } = match self.get_store() {
-            Some(store) => store.complete_read(name, finish, now),
-            None => FinishedRead {
-                waiters: finish(TenantLimits::default()).waiters,
-                result: Err(ReadFailure::NotFound),
-            },
+    /// Ends a batch of reads as [`kvfence_disk::io::Host::complete_reads`] says.
+    pub fn complete_disk_reads(&self, mut completion: ReadCompletion<Allocation>, now: Timestamp) {
+        let reads = match self.get_store() {
+            Some(store) => store.complete_reads(&mut completion, now),
+            None => (completion.finish(TenantLimits::default(), now).into_iter())
+                .map(|read| FinishedRead { waiters: read.waiters, result: Err(ReadFailure::NotFound) })
+                .collect(),
         };
-        self.report_disk_reads(waiters, result);
+        let results = reads.iter().flat_map(|read| read.waiters.iter().map(|&id| (id, read.result)));
+        self.disk_waiters().deliver_results(results);
     }
 
     /// Passes `result` to the session of each waiter.
     pub fn report_disk_reads(&self, waiters: Vec<WaiterId>, result: Result<(), ReadFailure>) {
-        for id in waiters {
-            if let Some(mailbox) = self.disk_waiters().remove(id) {
-                mailbox.deliver_result((id, result));
-            }
-        }
+        self.disk_waiters().deliver_results(waiters.into_iter().map(|id| (id, result)));
     }
 
     /// Ends the reads that wait for a drive that is not healthy, overwrites the keys of purged, expired and unclaimed records, and

@@ -21,17 +21,12 @@ impl Mailbox {
         Arc::new(Self { results: Mutex::default(), waker })
     }
 
-    pub(crate) fn deliver_result(&self, result: ReadResult) {
-        self.results.lock().push(result);
-        self.waker.wake_by_ref();
-    }
-
     pub(crate) fn take_results(&self) -> Vec<ReadResult> {
         std::mem::take(&mut self.results.lock())
     }
 }
 
-/// The mailbox of each waiter. Its lock is acquired while no other is held.
+/// The mailbox of each waiter. Its lock is acquired while no other is held, and before a mailbox's.
 #[derive(Default)]
 pub(crate) struct WaiterTable(Mutex<Waiters>);
 
@@ -42,16 +37,30 @@ struct Waiters {
 }
 
 impl WaiterTable {
-    /// Returns a new id, whose result goes to `mailbox`.
-    pub(crate) fn insert(&self, mailbox: Arc<Mailbox>) -> WaiterId {
+    /// Returns `count` new ids, whose results go to `mailbox`.
+    pub(crate) fn insert(&self, mailbox: &Arc<Mailbox>, count: usize) -> Vec<WaiterId> {
         let mut waiters = self.0.lock();
-        waiters.issued_count += 1;
-        let id = WaiterId(waiters.issued_count);
-        waiters.mailboxes.insert(id, mailbox);
-        id
+        let ids = Vec::from_iter((waiters.issued_count..).take(count).map(WaiterId));
+        waiters.issued_count += count as u64;
+        waiters.mailboxes.extend(ids.iter().map(|&id| (id, mailbox.clone())));
+        ids
     }
 
-    pub(crate) fn remove(&self, id: WaiterId) -> Option<Arc<Mailbox>> {
-        self.0.lock().mailboxes.remove(&id)
+    pub(crate) fn remove(&self, id: WaiterId) {
+        self.0.lock().mailboxes.remove(&id);
+    }
+
+    /// Wakes the sessions only after all `results` are in their mailboxes, so that each sends its blocks together.
+    pub(crate) fn deliver_results(&self, results: impl Iterator<Item = ReadResult>) {
+        let (mut waiters, mut mailboxes) = (self.0.lock(), Vec::new());
+        for result in results {
+            if let Some(mailbox) = waiters.mailboxes.remove(&result.0) {
+                mailbox.results.lock().push(result);
+                mailboxes.push(mailbox);
+            }
+        }
+        drop(waiters);
+        mailboxes.dedup_by(|left, right| Arc::ptr_eq(left, right));
+        mailboxes.iter().for_each(|mailbox| mailbox.waker.wake_by_ref());
     }
 }

@@ -33,7 +33,7 @@ pub use block_store::BlockStore;
 pub(crate) use block_store::FoundCopy;
 pub use context::{StoreContext, StoreCounters};
 pub use disk_import::DiskOrigin;
-pub(crate) use disk_reads::ReadStart;
+pub(crate) use disk_reads::{ReadRequest, ReadStart};
 pub use index::Usage;
 pub use maintenance::MAINTENANCE_INTERVAL;
 pub use policies::{Policies, TenantLimits};

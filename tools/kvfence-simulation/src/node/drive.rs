@@ -7,12 +7,13 @@ use std::time::Duration;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::BlockName;
+use kvfence_disk::completion::ReadCompletion;
 use kvfence_disk::io::{READER_THREAD_COUNT, WRITER_THREAD_COUNT};
 use kvfence_disk::layout::{DriveLayout, SECTOR_BYTES};
 use kvfence_disk::shared_state::SharedState;
 use kvfence_disk::state::{
-    Config, DiskState, DriveHealth, ENTRY_BYTES, FinishedRead, ReadFailure, ReadJob, ReadStep, RecordSecret,
-    RecordSource, WriteJob, WriteOutcome, WriteStep,
+    Config, DiskState, DriveHealth, ENTRY_BYTES, ReadFailure, ReadJob, ReadStep, RecordSecret, RecordSource,
+    WriteJob, WriteOutcome, WriteStep,
 };
 use kvfence_node::NodeState;
 use kvfence_node::arena::Allocation;
@@ -30,7 +31,7 @@ const MAX_HANG: Duration = Duration::from_secs(10);
 const NAMESPACE_BYTES: u64 = 32 << 10;
 
 enum Job {
-    Read(ReadJob, Option<Allocation>),
+    Read(Vec<(ReadJob, Option<Allocation>)>),
     /// With the payload of each record that comes from memory.
     Write(WriteJob, Vec<Option<Payload>>),
 }
@@ -107,8 +108,15 @@ impl Drive {
             let step = self.tier.lock().poll_read(0, now);
             match step {
                 ReadStep::Read(job) => {
-                    let buffer = node.get_store().and_then(|store| store.allocate_read_buffer(job.name()));
-                    self.submit_job(Job::Read(job, buffer), 1, context);
+                    let jobs = self.tier.lock().extend_read(job, now);
+                    let allocate_buffer = |job: ReadJob| {
+                        let buffer =
+                            node.get_store().and_then(|store| store.allocate_read_buffer(job.name()));
+                        (job, buffer)
+                    };
+                    let block_count = jobs.len();
+                    let reads = jobs.into_iter().map(allocate_buffer).collect();
+                    self.submit_job(Job::Read(reads), block_count, context);
                 }
                 ReadStep::NotFound(waiters) => node.report_disk_reads(waiters, Err(ReadFailure::NotFound)),
                 ReadStep::Idle => break,
@@ -173,39 +181,39 @@ impl Drive {
     pub(super) fn finish_job(&mut self, job_id: u64, node: &NodeState, context: &mut Context) {
         let has_failed = context.network.random.random_bool(self.settings.error_probability);
         match self.jobs.remove(&job_id).expect("a job ends once") {
-            Job::Read(job, buffer) => self.finish_read((job, buffer), has_failed, node, context),
+            Job::Read(reads) => self.finish_reads(reads, has_failed, node, context),
             Job::Write(job, payloads) => self.finish_write((job, payloads), has_failed, node, context),
         }
     }
 
-    fn finish_read(
+    fn finish_reads(
         &self,
-        (job, mut buffer): (ReadJob, Option<Allocation>),
+        reads: Vec<(ReadJob, Option<Allocation>)>,
         has_failed: bool,
         node: &NodeState,
         context: &mut Context,
     ) {
-        let (namespace, key, payload) =
-            (job.name().namespace.clone(), *job.name().key, self.content.records[&job.offset()]);
-        assert_eq!(Checksum::compute(&key, &payload), job.checksum(), "the record was overwritten");
-        let outcome = match &mut buffer {
-            None => Err(ReadFailure::Overloaded),
-            Some(_) if has_failed => Err(ReadFailure::DriveFailed),
-            Some(buffer) => {
-                buffer.write(0, &payload);
-                Ok(())
-            }
+        let first_offset = reads[0].0.offset();
+        let read_record = |(index, (job, buffer)): (usize, (ReadJob, Option<Allocation>))| {
+            let payload = self.content.records[&(first_offset + (index * SECTOR_BYTES) as u64)];
+            assert_eq!(
+                Checksum::compute(job.name().key, &payload),
+                job.checksum(),
+                "the record was overwritten"
+            );
+            let result = match buffer {
+                None => Err(ReadFailure::Overloaded),
+                Some(_) if has_failed => Err(ReadFailure::DriveFailed),
+                Some(mut buffer) => {
+                    buffer.write(0, &payload);
+                    Ok(buffer)
+                }
+            };
+            context.checker.counters.disk_read_count += u64::from(result.is_ok());
+            (job, result)
         };
-        context.checker.counters.disk_read_count += u64::from(outcome.is_ok());
-        let now = context.network.read_clock(self.host);
-        let finish = |limits| {
-            let FinishedRead { waiters, result } = self.tier.lock().finish_read(job, outcome, limits, now);
-            FinishedRead {
-                waiters,
-                result: result.map(|info| (info, buffer.take().expect("the read has succeeded"))),
-            }
-        };
-        node.complete_disk_read(BlockName { namespace: &namespace, key: &key }, finish, now);
+        let completion = ReadCompletion::new(&self.tier, reads.into_iter().enumerate().map(read_record));
+        node.complete_disk_reads(completion, context.network.read_clock(self.host));
     }
 
     fn finish_write(

@@ -242,9 +242,14 @@ impl Model {
     fn start_read(&mut self, drive_index: usize) {
         match self.fixture.state.poll_read(drive_index, self.fixture.now) {
             ReadStep::Read(job) => {
-                let range =
-                    locate_sectors(job.offset(), compute_record_bytes(job.name().namespace.block_bytes));
-                self.reads.push(InFlight { job, drive_index, ranges: [range].into() });
+                let (mut offset, record_bytes) =
+                    (None, compute_record_bytes(job.name().namespace.block_bytes));
+                for job in self.fixture.state.extend_read(job, self.fixture.now) {
+                    let expected_offset = offset.replace(job.offset() + record_bytes as u64);
+                    assert!(expected_offset.is_none_or(|offset| offset == job.offset()), "a batch has a gap");
+                    let range = locate_sectors(job.offset(), record_bytes);
+                    self.reads.push(InFlight { job, drive_index, ranges: [range].into() });
+                }
             }
             ReadStep::NotFound(waiters) => _ = self.end_waiters(waiters),
             ReadStep::Idle => {}

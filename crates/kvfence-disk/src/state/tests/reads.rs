@@ -70,6 +70,28 @@ fn first_blocks_go_first_and_tenants_alternate() {
 }
 
 #[test]
+fn a_batch_has_the_adjacent_queued_records_of_one_namespace_and_is_charged_in_full() {
+    let mut fixture = Fixture::new(create_config(4, 1000));
+    fixture.store_blocks("a", 0..200);
+    fixture.store_blocks("b", 0..200);
+    let start_batch = |fixture: &mut Fixture| {
+        let job = fixture.start_read().unwrap();
+        let jobs = fixture.state.extend_read(job, fixture.now);
+        Vec::from_iter(jobs.iter().map(|job| job.offset() / BLOCK_BYTES))
+    };
+    for number in [197, 199, 198, 196, 194, 10] {
+        fixture.request_read(&Block::new("a", number), 0).unwrap();
+    }
+    for number in [0, 2, 4, 6, 8] {
+        fixture.request_read(&Block::new("b", number), 0).unwrap();
+    }
+    assert_eq!(start_batch(&mut fixture), [196, 197, 198, 199]);
+    assert_eq!([(); 7].map(|()| start_batch(&mut fixture)), [[200], [202], [204], [206], [194], [208], [10]]);
+    (20..190).for_each(|number| _ = fixture.request_read(&Block::new("a", number), 0));
+    assert_eq!(start_batch(&mut fixture), Vec::from_iter(20..148), "a batch ends at 512 KiB");
+}
+
+#[test]
 fn a_tenant_that_sends_one_read_at_a_time_gets_no_more_than_its_share() {
     let mut fixture = create_fixture(&["a", "b"]);
     (0..50).for_each(|number| _ = fixture.request_read(&Block::new("b", number), 0));

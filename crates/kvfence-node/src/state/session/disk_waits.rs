@@ -14,7 +14,7 @@ use kvfence_disk::state::{ReadFailure, WaiterId};
 use super::open_get::OpenGet;
 use crate::state::disk_waiters::Mailbox;
 use crate::state::node::NodeState;
-use crate::state::store::{BlockStore, ReadStart};
+use crate::state::store::{BlockStore, ReadRequest, ReadStart};
 
 /// A block of a get, by its index.
 pub(super) type GetBlock = (Arc<OpenGet>, u32);
@@ -42,38 +42,65 @@ impl DiskWaits {
         }
     }
 
-    /// Queues the read of a block that memory lacked, unless that would start after `max_wait`.
+    /// Queues the reads of a get's blocks that memory lacked. Keeps the leading `indexes` whose reads can start in time: the
+    /// first within `max_wait`, and all by the deadline. [`Self::take_ended_blocks`] returns each of them.
+    pub(super) fn queue_reads(
+        &mut self,
+        (store, get): (&BlockStore, &Arc<OpenGet>),
+        indexes: &mut Vec<u32>,
+        max_wait: Duration,
+        now: Timestamp,
+    ) {
+        let results = self.request_reads((store, get), indexes, max_wait, now);
+        indexes.truncate(results.len());
+        let ended = indexes.iter().zip(results).filter(|(_, result)| *result != Ok(ReadStart::Waiting));
+        self.ended_blocks.extend(ended.map(|(&index, result)| ((get.clone(), index), result.map(drop))));
+    }
+
+    /// Queues the read of a block that has left memory since its get was admitted.
     pub(super) fn request_read(
         &mut self,
         store: &BlockStore,
         (get, index): (&Arc<OpenGet>, u32),
-        max_wait: Duration,
         now: Timestamp,
     ) -> Result<ReadStart, ReadFailure> {
         if self.node.store_context().disk().is_none() {
             return Err(ReadFailure::NotFound);
         }
-        let rank = index - get.batch.context_count + if get.is_move { MAX_REQUEST_BLOCKS as u32 } else { 0 };
-        let (name, waiter) = (
-            (&get.batch.namespace, &get.batch.keys[index as usize]),
-            self.node.disk_waiters().insert(self.mailbox.clone()),
-        );
-        let result =
-            store.request_read(name, waiter, rank, max_wait.min(get.deadline.duration_since(now)), now);
-        if let Ok(ReadStart::Waiting) = result {
-            if self.blocks.is_empty() {
-                self.notice_at = now + WAITING_INTERVAL;
-            }
-            self.blocks.insert(waiter, (get.clone(), index));
-        } else {
-            self.node.disk_waiters().remove(waiter);
-        }
-        result
+        self.request_reads((store, get), &[index], Duration::MAX, now)
+            .pop()
+            .unwrap_or(Err(ReadFailure::Overloaded))
     }
 
-    /// Makes the next [`Self::take_ended_blocks`] return `block`.
-    pub(super) fn add_ended_block(&mut self, block: GetBlock, result: Result<(), ReadFailure>) {
-        self.ended_blocks.push((block, result));
+    fn request_reads(
+        &mut self,
+        (store, get): (&BlockStore, &Arc<OpenGet>),
+        indexes: &[u32],
+        mut max_wait: Duration,
+        now: Timestamp,
+    ) -> Vec<Result<ReadStart, ReadFailure>> {
+        if indexes.is_empty() {
+            return Vec::new();
+        }
+        let waiters = self.node.disk_waiters().insert(&self.mailbox, indexes.len());
+        let first_rank = if get.is_move { MAX_REQUEST_BLOCKS as u32 } else { 0 };
+        let requests = indexes.iter().zip(&waiters).map(|(&index, &waiter)| ReadRequest {
+            key: &get.batch.keys[index as usize],
+            waiter,
+            rank: first_rank + index - get.batch.context_count,
+            max_wait: std::mem::replace(&mut max_wait, Duration::MAX).min(get.deadline.duration_since(now)),
+        });
+        let results = store.request_reads(&get.batch.namespace, requests, now);
+        if self.blocks.is_empty() {
+            self.notice_at = now + WAITING_INTERVAL;
+        }
+        for (position, (&index, waiter)) in indexes.iter().zip(waiters).enumerate() {
+            match results.get(position) {
+                Some(Ok(ReadStart::Waiting)) => _ = self.blocks.insert(waiter, (get.clone(), index)),
+                _ => self.node.disk_waiters().remove(waiter),
+            }
+        }
+        results
     }
 
     /// Returns when to call [`Self::take_ended_blocks`] and [`Self::take_notice`] at the latest.

@@ -1,20 +1,17 @@
 //! Answers authorized probes, and decides which blocks of a get are queued.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::message::{Admission, Batch, DiskProbe, Purpose, Rejection, Reply};
 use kvfence_core::time::Timestamp;
-use kvfence_disk::state::ReadFailure;
 
-use super::disk_waits::DiskWaits;
 use super::open_get::OpenGet;
 use super::transfer::{Transfer, check_read};
 use super::transfer_queue::TransferQueue;
 use crate::state::node::NodeState;
 use crate::state::schedule::{Decision, Demand, Scheduler};
-use crate::state::store::{BlockStore, FoundCopy, ReadStart};
+use crate::state::store::FoundCopy;
 
 pub(super) struct GetRequest {
     pub(super) request_id: u64,
@@ -93,7 +90,7 @@ pub(super) fn admit_get(
     let end_index =
         if may_queue && wait <= max_wait { indexes.get(block_count).copied().unwrap_or(u32::MAX) } else { 0 };
     disk_indexes.retain(|&index| index < end_index);
-    queue_disk_reads(transfers.disk_waits(), (&store, &get), &mut disk_indexes, max_wait, now);
+    transfers.disk_waits().queue_reads((&store, &get), &mut disk_indexes, max_wait, now);
     indexes.truncate(block_count);
     indexes.iter().chain(&disk_indexes).for_each(|&index| admissions[index as usize] = Admission::Queued);
     if !is_move {
@@ -107,31 +104,6 @@ pub(super) fn admit_get(
         transfers.insert(transfer, request_id, Transfer::from_get(get, indexes));
     }
     Ok(Reply::Admitted { wait, admissions })
-}
-
-/// Keeps the leading `indexes` whose reads can start in time: the first within `max_wait`, and all by the deadline.
-fn queue_disk_reads(
-    disk_waits: &mut DiskWaits,
-    (store, get): (&BlockStore, &Arc<OpenGet>),
-    indexes: &mut Vec<u32>,
-    mut max_wait: Duration,
-    now: Timestamp,
-) {
-    let queued_indexes = indexes.iter().take_while(|&&index| {
-        match disk_waits.request_read(
-            store,
-            (get, index),
-            std::mem::replace(&mut max_wait, Duration::MAX),
-            now,
-        ) {
-            Ok(ReadStart::Waiting) => {}
-            Err(ReadFailure::Overloaded) => return false,
-            result => disk_waits.add_ended_block((get.clone(), index), result.map(drop)),
-        }
-        true
-    });
-    let queued_count = queued_indexes.count();
-    indexes.truncate(queued_count);
 }
 
 pub(super) fn measure_link(node: &NodeState, now: Timestamp) -> Reply {

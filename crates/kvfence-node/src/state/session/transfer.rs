@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Batch, Rejection, Reply};
@@ -171,7 +170,7 @@ impl Get {
                 return Some((Reply::Block { index, grant, key, commit }, block));
             }
             // The block may have been evicted while it was queued.
-            match disk_waits.request_read(&store, (&self.get, index), Duration::MAX, now) {
+            match disk_waits.request_read(&store, (&self.get, index), now) {
                 Ok(ReadStart::InMemory) => self.indexes.push_front(index),
                 Ok(ReadStart::Waiting) => {}
                 Err(failure) => emit(create_failure_reply(node, (&self.get, index), failure), None),

@@ -12,6 +12,7 @@ use kvfence_core::message::CommitId;
 use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{BlockInfo, BlockName as DiskName, TenantLimits};
+use kvfence_disk::completion::{LoadedBlock, ReadCompletion};
 use kvfence_disk::state::{FinishedRead, ReadFailure, WaiterId};
 
 use super::block::{BlockName, CommittedBlock};
@@ -19,7 +20,8 @@ use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK, State};
 use super::index::Insertion;
 use crate::arena::Allocation;
 
-/// How [`BlockStore::request_read`] has begun.
+/// How [`BlockStore::request_reads`] has begun a block's read.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReadStart {
     /// The block needs no read.
     InMemory,
@@ -27,31 +29,52 @@ pub(crate) enum ReadStart {
     Waiting,
 }
 
+/// One block of [`BlockStore::request_reads`].
+pub(crate) struct ReadRequest<'a> {
+    pub(crate) key: &'a BlockKey,
+    pub(crate) waiter: WaiterId,
+    pub(crate) rank: u32,
+    /// The read is refused if it would start later.
+    pub(crate) max_wait: Duration,
+}
+
 impl BlockStore {
-    /// Queues a read of a block that memory lacks, unless that would start after `max_wait`. The lock makes this atomic
-    /// with the end of another get's read, so concurrent gets read the block once.
-    pub(crate) fn request_read(
+    /// Queues the reads of blocks that memory lacks, and returns a result for each request before the first that is
+    /// overloaded. The store's lock makes this atomic with the end of another get's read, so concurrent gets read a block
+    /// once. No reader sees a part of the requests, so it can read adjacent ones together.
+    pub(crate) fn request_reads<'a>(
         &self,
-        (namespace, key): (&Namespace, &BlockKey),
-        waiter: WaiterId,
-        rank: u32,
-        max_wait: Duration,
+        namespace: &'a Namespace,
+        requests: impl Iterator<Item = ReadRequest<'a>>,
         now: Timestamp,
-    ) -> Result<ReadStart, ReadFailure> {
-        let name = self.create_name(namespace, key);
+    ) -> Vec<Result<ReadStart, ReadFailure>> {
+        let (create_name, mut results) = (self.prepare_names(namespace), Vec::new());
         let state = self.state.lock();
-        if state.find_block(&name, now).is_some() {
-            return Ok(ReadStart::InMemory);
+        let mut disk = self.context.disk().filter(|_| state.index.disk().is_some()).map(|disk| disk.lock());
+        let mut request_read = |ReadRequest { key, waiter, rank, max_wait }| {
+            let name = create_name(key);
+            if state.find_block(&name, now).is_some() {
+                return Ok(ReadStart::InMemory);
+            }
+            let (disk, limits) =
+                (disk.as_mut().ok_or(ReadFailure::NotFound)?, TenantLimits::new(name.max_age, None, now));
+            let probe = disk.probe(name.to_disk_name(), limits).ok_or(ReadFailure::NotFound)?;
+            if probe.is_readable
+                && disk.estimate_read_wait(probe.drive_index, &namespace.tenant, rank, now) > max_wait
+            {
+                return Err(ReadFailure::Overloaded);
+            }
+            disk.request_read(name.to_disk_name(), limits, waiter, rank).map(|()| ReadStart::Waiting)
+        };
+        for request in requests {
+            match request_read(request) {
+                Err(ReadFailure::Overloaded) => break,
+                result => results.push(result),
+            }
         }
-        let mut disk = state.index.disk().ok_or(ReadFailure::NotFound)?.lock();
-        let limits = TenantLimits::new(name.max_age, None, now);
-        let probe = disk.probe(name.to_disk_name(), limits).ok_or(ReadFailure::NotFound)?;
-        if probe.is_readable
-            && disk.estimate_read_wait(probe.drive_index, &namespace.tenant, rank, now) > max_wait
-        {
-            return Err(ReadFailure::Overloaded);
-        }
-        disk.request_read(name.to_disk_name(), limits, waiter, rank).map(|()| ReadStart::Waiting)
+        // Releasing the tier's lock wakes a reader, which needs the store's.
+        drop((state, disk));
+        results
     }
 
     /// Returns the block, pinned, if memory has it with `commit_id`.
@@ -74,26 +97,28 @@ impl BlockStore {
         Some(memory)
     }
 
-    /// Calls `finish` under the store's lock, so that no purge or commit comes between its check and the block's return
-    /// to memory.
-    pub(crate) fn complete_read(
+    /// Finishes `completion` under the store's lock, so that no purge or commit comes between its check and the blocks'
+    /// return to memory.
+    pub(crate) fn complete_reads(
         &self,
-        name: DiskName,
-        finish: impl FnOnce(TenantLimits) -> FinishedRead<(BlockInfo, Allocation)>,
+        completion: &mut ReadCompletion<Allocation>,
         now: Timestamp,
-    ) -> FinishedRead<()> {
-        let name = self.create_name(name.namespace, name.key);
+    ) -> Vec<FinishedRead<()>> {
+        let namespace = completion.namespace().clone();
         // Declared before the lock guard, so dropped after it.
         let mut victims = Vec::new();
         let mut state = self.state.lock();
-        let FinishedRead { waiters, result } = finish(TenantLimits::new(name.max_age, None, now));
-        let result = result.map(|(info, memory)| {
+        let limits = TenantLimits::new(self.context.get_max_age(&namespace.tenant), None, now);
+        let mut insert_block = |LoadedBlock { key, info, buffer }| {
+            let name = self.create_name(&namespace, &key);
             if state.index.disk().is_some() && state.find_block(&name, now).is_none() {
-                victims = self.insert_read_block(&mut state, &name, (info, memory), now);
+                victims.extend(self.insert_read_block(&mut state, &name, (info, buffer), now));
             }
-        });
-        drop((state, victims));
-        FinishedRead { waiters, result }
+        };
+        let reads = completion.finish(limits, now).into_iter();
+        reads
+            .map(|read| FinishedRead { waiters: read.waiters, result: read.result.map(&mut insert_block) })
+            .collect()
     }
 
     /// Returns the blocks that this has removed.

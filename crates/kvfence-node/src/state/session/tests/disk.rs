@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use kvfence_core::message::{ReserveOutcome, UnreadCause, WAITING_INTERVAL};
 use kvfence_disk::block::BlockName;
+use kvfence_disk::completion::ReadCompletion;
 use kvfence_disk::layout::DriveLayout;
 use kvfence_disk::shared_state::SharedState;
 use kvfence_disk::state::{
-    Config, DiskState, FinishedRead, ReadJob, ReadStep, RecordSource, STALL_TIMEOUT, WriteOutcome, WriteStep,
+    Config, DiskState, ReadJob, ReadStep, RecordSource, STALL_TIMEOUT, WriteOutcome, WriteStep,
 };
 
 use super::*;
@@ -114,15 +115,9 @@ impl Fixture {
     }
 
     fn finish_read(&self, job: ReadJob) {
-        let (namespace, key) = (job.name().namespace.clone(), *job.name().key);
         let mut buffer = self.node.get_store().unwrap().allocate_read_buffer(job.name()).unwrap();
         buffer.write(0, &self.records[&job.offset()]);
-        let finish = |limits| {
-            let FinishedRead { waiters, result } =
-                self.disk.lock().finish_read(job, Ok(()), limits, self.now);
-            FinishedRead { waiters, result: result.map(|info| (info, buffer)) }
-        };
-        self.node.complete_disk_read(BlockName { namespace: &namespace, key: &key }, finish, self.now);
+        self.node.complete_disk_reads(ReadCompletion::new(&self.disk, [(job, Ok(buffer))]), self.now);
     }
 
     fn send_request(&mut self, request_id: u64, message: Request) -> Option<Reply> {
