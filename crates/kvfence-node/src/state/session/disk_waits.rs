@@ -87,7 +87,7 @@ impl DiskWaits {
         let requests = indexes.iter().zip(&waiters).map(|(&index, &waiter)| ReadRequest {
             key: &get.batch.keys[index as usize],
             waiter,
-            rank: first_rank + index - get.batch.context_count,
+            min_rank: first_rank + index - get.batch.context_count,
             max_wait: std::mem::replace(&mut max_wait, Duration::MAX).min(get.deadline.duration_since(now)),
         });
         let results = store.request_reads(&get.batch.namespace, requests, now);

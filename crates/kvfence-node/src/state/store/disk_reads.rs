@@ -8,6 +8,7 @@ use std::time::Duration;
 use kvfence_core::eviction::PutContext;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::CommitId;
 use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
@@ -33,7 +34,8 @@ pub(crate) enum ReadStart {
 pub(crate) struct ReadRequest<'a> {
     pub(crate) key: &'a BlockKey,
     pub(crate) waiter: WaiterId,
-    pub(crate) rank: u32,
+    /// The read's rank is this or the block's position in its chain, whichever is higher.
+    pub(crate) min_rank: u32,
     /// The read is refused if it would start later.
     pub(crate) max_wait: Duration,
 }
@@ -51,7 +53,7 @@ impl BlockStore {
         let (create_name, mut results) = (self.prepare_names(namespace), Vec::new());
         let state = self.state.lock();
         let mut disk = self.context.disk().filter(|_| state.index.disk().is_some()).map(|disk| disk.lock());
-        let mut request_read = |ReadRequest { key, waiter, rank, max_wait }| {
+        let mut request_read = |ReadRequest { key, waiter, min_rank, max_wait }| {
             let name = create_name(key);
             if state.find_block(&name, now).is_some() {
                 return Ok(ReadStart::InMemory);
@@ -59,6 +61,8 @@ impl BlockStore {
             let (disk, limits) =
                 (disk.as_mut().ok_or(ReadFailure::NotFound)?, TenantLimits::new(name.max_age, None, now));
             let probe = disk.probe(name.to_disk_name(), limits).ok_or(ReadFailure::NotFound)?;
+            // A move's rank is above this limit, which also bounds the time of the estimate.
+            let rank = min_rank.max(probe.info.position.min(MAX_REQUEST_BLOCKS as u32 - 1));
             if probe.is_readable
                 && disk.estimate_read_wait(probe.drive_index, &namespace.tenant, rank, now) > max_wait
             {

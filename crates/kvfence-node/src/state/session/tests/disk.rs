@@ -296,6 +296,28 @@ fn burst_reads_each_block_once_and_first_blocks_first() {
 }
 
 #[test]
+fn reads_follow_the_positions_in_the_prompt_across_gets() {
+    let mut fixture = Fixture::new();
+    let store = fixture.node.get_store().unwrap();
+    for (first_number, first_position) in [(200, 0), (202, 8)] {
+        let batch = create_disk_batch(first_number..first_number + 2);
+        let request = create_reserve_request(&batch, Some(first_position), 1);
+        let run = store.reserve_run(&request, fixture.now, || true).unwrap();
+        for (number, result) in (first_number..).zip(run.results) {
+            let (mut reservation, bytes) = (result.unwrap(), generate_content(number, BLOCK_BYTES));
+            reservation.write(&bytes);
+            reservation.commit(Checksum::compute(&create_key(number), &bytes), fixture.now);
+        }
+    }
+    fixture.run_writes();
+    fixture.evict_all();
+    fixture.send_get(1, 202..204);
+    fixture.send_get(2, 200..202);
+    let keys = Vec::from_iter(std::iter::from_fn(|| fixture.begin_read()).map(|job| *job.name().key));
+    assert_eq!(keys, [200, 201, 202, 203].map(create_key));
+}
+
+#[test]
 fn deadline_and_the_end_of_the_connection_cancel_queued_reads() {
     let mut fixture = Fixture::new();
     fixture.send_get(1, [0]);
