@@ -62,9 +62,10 @@ struct Store {
 
 impl Store {
     fn new(block_bytes: usize, pool_bytes: usize) -> Result<(Arc<Self>, mpsc::Receiver<Answer>)> {
-        let mut source = SecretMemory::map(pool_bytes)?;
+        let mut source = SecretMemory::map_huge(pool_bytes)?;
         rand::rng().fill_bytes(&mut source);
-        let pool = Box::leak(Box::new(SecretMemory::map(pool_bytes.max(READER_THREAD_COUNT * block_bytes))?));
+        let pool =
+            Box::leak(Box::new(SecretMemory::map_huge(pool_bytes.max(READER_THREAD_COUNT * block_bytes))?));
         pool.fill(1);
         let buffers = Mutex::new(pool.chunks_exact_mut(block_bytes).map(Buffer).collect());
         let namespace = Namespace { tenant: "tenant".into(), model_version: "model".into(), block_bytes };

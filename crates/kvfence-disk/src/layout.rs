@@ -4,6 +4,8 @@
 //! encrypted by itself, with its index as the nonce. The first page's tag is in memory beside the key, and the
 //! tags of further pages follow the ciphertext in a trailer of one sector.
 
+use std::ops::Range;
+
 use kvfence_core::limits::MAX_BLOCK_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,14 @@ const _: () = assert!(MAX_BLOCK_BYTES / PAGE_BYTES * TAG_BYTES <= SECTOR_BYTES);
 /// Returns the bytes that a block of `block_bytes` occupies on a drive.
 pub const fn compute_record_bytes(block_bytes: usize) -> usize {
     block_bytes.next_multiple_of(SECTOR_BYTES) + if block_bytes > PAGE_BYTES { SECTOR_BYTES } else { 0 }
+}
+
+/// Returns the part of a record that is written with a page, if it has that page. The last part includes the padding and
+/// the trailer.
+pub fn locate_page(record_bytes: usize, page_index: usize) -> Option<Range<usize>> {
+    let page_count = record_bytes.saturating_sub(SECTOR_BYTES).div_ceil(PAGE_BYTES).max(1);
+    let end = if page_index + 1 == page_count { record_bytes } else { (page_index + 1) * PAGE_BYTES };
+    (page_index < page_count).then_some(page_index * PAGE_BYTES..end)
 }
 
 /// How a drive is divided into segments, the units of reclamation. No record spans two of them.

@@ -49,8 +49,7 @@
 //!
 //! - A block that is larger than a segment is not written. A drive of 4 GiB or more takes every block size.
 //! - Each entry is charged [`ENTRY_BYTES`](state::ENTRY_BYTES), so small blocks fill the index before the drives.
-//! - Each writer thread keeps a buffer of the largest record that it has written, and each reader thread at most
-//!   one page.
+//! - Each writer thread keeps a buffer of at most two pages, and each reader thread at most one.
 //! - The keys' memory is locked and excluded from core dumps. A key that a thread is using also passes through its
 //!   stack and the cipher's heap memory, which are neither.
 //! - A quota removes the tenant's oldest blocks, whether they are in use or not.

@@ -39,6 +39,8 @@ const FAMILY_COUNT: usize = 3;
 const SAMPLE_COUNT: usize = 2;
 /// A store call has ended after a turnover divided by this value without an insertion.
 const STORE_IDLE_DIVISOR: u64 = 16;
+/// Bounds the time of [`HitDensityPolicy::select_other_victim`].
+const MAX_SPARED_COUNT: usize = 16;
 
 // Durations, in turnovers. A turnover is the insertion of as many bytes as are resident.
 /// Uses within this time can be steps of one request.
@@ -253,8 +255,8 @@ impl<V> HitDensityPolicy<V> {
         self.compare_fronts(BY_TENANT, index * CLASS_QUEUE_COUNT, &ranking, limit)
     }
 
-    /// Returns the next victim that is not spared, among all blocks or those of `tenant`. It looks at only the oldest
-    /// block of each class.
+    /// Returns the next victim that is not spared, among all blocks or those of `tenant`. It looks at only the
+    /// 16 oldest blocks of each class.
     pub fn select_other_victim(
         &self,
         tenant: Option<u64>,
@@ -264,13 +266,11 @@ impl<V> HitDensityPolicy<V> {
             Some(tenant) => (BY_TENANT, self.tenants.find_index(tenant)? * CLASS_QUEUE_COUNT),
             None => (BY_CLASS, 0),
         };
-        let fronts = (first_index..first_index + CLASS_QUEUE_COUNT)
-            .filter_map(|index| self.queues.get_front(family, index));
+        let fronts = (first_index..first_index + CLASS_QUEUE_COUNT).filter_map(|index| {
+            self.queues.iterate_front(family, index).take(MAX_SPARED_COUNT).find(|&(id, _)| !is_spared(id))
+        });
         let ranking = self.create_ranking();
-        fronts
-            .filter(|&(id, _)| !is_spared(id))
-            .min_by_key(|(_, (entry, _))| ranking.compute_rank(entry))
-            .map(|(id, _)| id)
+        fronts.min_by_key(|(_, entry)| ranking.compute_rank(entry)).map(|(id, _)| id)
     }
 
     fn create_ranking(&self) -> Ranking<'_> {

@@ -6,7 +6,7 @@ use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::keys::BlockKey;
 
-use crate::layout::{KEY_BYTES, PAGE_BYTES, SECTOR_BYTES, TAG_BYTES, compute_record_bytes};
+use crate::layout::{KEY_BYTES, PAGE_BYTES, SECTOR_BYTES, TAG_BYTES};
 use crate::state::RecordSecret;
 
 /// Encrypts one message for each index. The library overwrites the expanded key on drop.
@@ -83,32 +83,38 @@ fn gather<S: AsRef<[u8]>>(slices: &[S], parts: &[(usize, Range<usize>)], mut des
     }
 }
 
-/// Encrypts a block under a new key, and overwrites every byte of `record`.
-pub(super) fn seal_record(slices: &[&[u8]], block_bytes: usize, record: &mut [u8]) -> RecordSecret {
-    assert_eq!(
-        slices.iter().map(|slice| slice.len()).sum::<usize>(),
-        block_bytes,
-        "the block has another size"
-    );
-    assert_eq!(record.len(), compute_record_bytes(block_bytes), "the record has another size");
+pub(super) fn create_secret() -> RecordSecret {
     let mut secret = RecordSecret::default();
     fill_random(&mut *secret.key);
+    secret
+}
+
+/// Encrypts one page of the block in `slices`, and overwrites every byte of `part`, which has the size that
+/// [`locate_page`](crate::layout::locate_page) returns. Call it once for each page, in order, with the same `trailer`.
+pub(super) fn seal_page(
+    slices: &[&[u8]],
+    page_index: usize,
+    secret: &mut RecordSecret,
+    trailer: &mut [u8; SECTOR_BYTES],
+    part: &mut [u8],
+) {
+    let block_bytes = slices.iter().map(|slice| slice.len()).sum();
+    let (_, page) = iter_pages(block_bytes).nth(page_index).expect("the block has the page");
+    let (body, rest) = part.split_at_mut(page.len());
     let cipher = Cipher::new(&secret.key);
-    record[block_bytes..].fill(0);
-    let (body, trailer) = record.split_at_mut(block_bytes.next_multiple_of(SECTOR_BYTES));
-    for (page_index, page) in iter_pages(block_bytes) {
-        let tag = if page_index == 0 { &mut secret.tag } else { &mut trailer[locate_tag(page_index)] };
-        match &intersect(slices, &page)[..] {
-            [(index, range)] => {
-                cipher.seal_into(page_index, &slices[*index][range.clone()], &mut body[page], tag)
-            }
-            parts => {
-                gather(slices, parts, &mut body[page.clone()]);
-                cipher.seal_in_place(page_index, &mut body[page], tag);
-            }
+    let tag = if page_index == 0 { &mut secret.tag } else { &mut trailer[locate_tag(page_index)] };
+    match &intersect(slices, &page)[..] {
+        [(index, range)] => cipher.seal_into(page_index, &slices[*index][range.clone()], body, tag),
+        parts => {
+            gather(slices, parts, body);
+            cipher.seal_in_place(page_index, body, tag);
         }
     }
-    secret
+    rest.fill(0);
+    if page_index > 0 && page.end == block_bytes {
+        let (trailer_start, tag_bytes) = (rest.len() - SECTOR_BYTES, locate_tag(page_index).end);
+        rest[trailer_start..][..tag_bytes].copy_from_slice(&trailer[..tag_bytes]);
+    }
 }
 
 /// A record that has been read.

@@ -20,8 +20,17 @@ unsafe impl Send for SecretMemory {}
 unsafe impl Sync for SecretMemory {}
 
 impl SecretMemory {
-    /// Maps `byte_count` bytes, which must be positive, in huge pages if the kernel has them.
+    /// Maps `byte_count` bytes, which must be positive, in small pages.
     pub fn map(byte_count: usize) -> io::Result<Self> {
+        Self::map_with_advice(byte_count, Advice::LinuxNoHugepage)
+    }
+
+    /// Like [`Self::map`], in huge pages if the kernel has them. Direct I/O pins each page separately.
+    pub fn map_huge(byte_count: usize) -> io::Result<Self> {
+        Self::map_with_advice(byte_count, Advice::LinuxHugepage)
+    }
+
+    fn map_with_advice(byte_count: usize, page_advice: Advice) -> io::Result<Self> {
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel chooses the address, so no existing mapping changes.
         let address = unsafe { mmap_anonymous(ptr::null_mut(), byte_count, protection, MapFlags::PRIVATE)? };
@@ -29,16 +38,16 @@ impl SecretMemory {
         // SAFETY: the range is the new mapping, and neither advice changes its content.
         unsafe {
             madvise(address, byte_count, Advice::LinuxDontDump)?;
-            // Direct I/O pins each page separately. A kernel without huge pages is only slower.
-            _ = madvise(address, byte_count, Advice::LinuxHugepage);
+            // A kernel without huge pages refuses the advice.
+            _ = madvise(address, byte_count, page_advice);
         }
         Ok(memory)
     }
 
-    /// Like [`Self::map`], and keeps the memory out of swap, which would hold copies that no erasure reaches. A low
+    /// Like [`Self::map_huge`], and keeps the memory out of swap, which would hold copies that no erasure reaches. A low
     /// `RLIMIT_MEMLOCK` is an error only if the host has swap.
     pub fn map_locked(byte_count: usize) -> io::Result<Self> {
-        let memory = Self::map(byte_count)?;
+        let memory = Self::map_huge(byte_count)?;
         // SAFETY: the range is the new mapping.
         match unsafe { mlock_with(memory.address, byte_count, MlockFlags::ONFAULT) } {
             Err(error) if has_swap() => {

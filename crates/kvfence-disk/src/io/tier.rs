@@ -12,7 +12,7 @@ use super::memory::SecretMemory;
 use super::reader::Reader;
 use super::writer::Writer;
 use crate::block::TenantLimits;
-use crate::layout::{MAX_RECORD_BYTES, PAGE_BYTES, SECTOR_BYTES};
+use crate::layout::{PAGE_BYTES, SECTOR_BYTES};
 use crate::shared_state::{SharedState, StateGuard};
 use crate::state::{Config, ConfigError, DiskState, DriveHealth, ReadFailure};
 
@@ -69,8 +69,9 @@ impl<H: Host> DiskTier<H> {
             }
             for _ in 0..WRITER_THREAD_COUNT {
                 let (shared, host, device) = clone_handles();
-                let staging = SecretMemory::map(MAX_RECORD_BYTES.next_multiple_of(PAGE_BYTES))?;
-                let writer = Writer { shared, host, device, drive_index, staging };
+                let staging =
+                    SecretMemory::map_huge((PAGE_BYTES + SECTOR_BYTES).next_multiple_of(PAGE_BYTES))?;
+                let writer = Writer { shared, host, device, drive_index, staging, trailer: [0; _] };
                 thread::Builder::new().name(format!("disk-write-{drive_index}")).spawn(|| writer.run())?;
             }
         }

@@ -8,7 +8,7 @@ use kvfence_core::time::Timestamp;
 use super::disk_state::DiskState;
 use super::index::Stage;
 use crate::block::TenantLimits;
-use crate::layout::compute_record_bytes;
+use crate::layout::{PAGE_BYTES, compute_record_bytes};
 
 /// A forecast leaves this fraction of the burst to the puts that are committed before the moved block is.
 const MOVE_MARGIN_DIVISOR: u64 = 32;
@@ -51,13 +51,18 @@ impl DiskState {
     }
 
     /// Whether the block with `id` has yet to be written, by a healthy drive with a queue of at most `max_queue_length`.
+    /// The queue does not count once a record of several pages has begun.
     pub fn is_write_imminent(&self, id: BlockId, max_queue_length: u64) -> bool {
-        self.index.find_by_block_id(id).map(|slot| self.index.get(slot)).is_some_and(|entry| {
+        self.index.find_by_block_id(id).is_some_and(|slot| {
+            let entry = self.index.get(slot);
+            // The head of a long queue is also the next victim, so a slow drive would never finish such a record.
+            let is_partly_staged =
+                entry.stage == Stage::Writing && self.index.count_record_bytes(slot) > PAGE_BYTES as u64;
             let drive = &self.drives[usize::from(entry.drive_index)];
             entry.stage != Stage::Stored
                 && self.is_writable
                 && drive.is_healthy()
-                && u64::from(drive.write_queue.length) <= max_queue_length
+                && (is_partly_staged || u64::from(drive.write_queue.length) <= max_queue_length)
         })
     }
 }

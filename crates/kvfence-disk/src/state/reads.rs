@@ -83,8 +83,8 @@ pub struct FinishedRead<T> {
 }
 
 impl DiskState {
-    /// Queues a read, or joins the one that the block already has. `rank` is the block's index in its request: a
-    /// tenant's lowest ranks are read first, so a short request does not wait for a long one.
+    /// Queues a read, or joins the one that the block already has. A tenant's lowest ranks are read first.
+    /// With the block's position as `rank`, prefixes grow from their start, and a short prompt waits for no long one.
     ///
     /// After `Ok`, `waiter` is reported exactly once, unless it is cancelled.
     pub fn request_read(

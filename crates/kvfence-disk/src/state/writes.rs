@@ -67,6 +67,8 @@ pub enum WriteOutcome {
     Written,
     /// Nothing was attempted, for example because the block has left memory.
     Skipped,
+    /// The block has left memory or was removed after some of its pages were written.
+    Interrupted,
     /// The drive has reported an error or a short count.
     Failed,
 }
@@ -220,6 +222,12 @@ impl DiskState {
         is_live
     }
 
+    /// Returns what [`Self::store_secret`] has taken, unless the block was removed or purged. A writer of several pages
+    /// loads it for each one, so that a hung call keeps no key.
+    pub fn load_write_secret(&self, record: &RecordWrite) -> Option<RecordSecret> {
+        self.index.is_live(record.id).then(|| self.index.secrets.load(record.id.slot))
+    }
+
     /// Lists each written record whose entry has been neither removed, replaced nor purged, and removes the others.
     pub fn finish_write(&mut self, job: WriteJob, now: Timestamp) {
         let has_outcome = |outcome| job.records.iter().any(|record| record.outcome == outcome);
@@ -232,9 +240,10 @@ impl DiskState {
                 WriteOutcome::Written if is_copy => self.counters.copied_bytes += record.record_bytes as u64,
                 WriteOutcome::Written => self.counters.written_bytes += record.record_bytes as u64,
                 WriteOutcome::Skipped => self.admission.budget.add(record.record_bytes as u64),
-                WriteOutcome::Failed => {}
+                WriteOutcome::Interrupted | WriteOutcome::Failed => {}
             }
-            let is_dropped = record.outcome == WriteOutcome::Skipped && self.index.is_live(record.id);
+            let is_dropped = matches!(record.outcome, WriteOutcome::Skipped | WriteOutcome::Interrupted)
+                && self.index.is_live(record.id);
             self.counters.dropped_blocks += u64::from(is_dropped);
             let slot = record.id.slot;
             if record.outcome == WriteOutcome::Written && self.index.is_live(record.id) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kvfence_disk::block::AgeOrigin;
 use kvfence_disk::io::WRITER_THREAD_COUNT;
+use kvfence_disk::layout::PAGE_BYTES;
 use kvfence_disk::state::{Config, DriveHealth, Offer, RETRY_DELAY, ReadFailure, WaiterId};
 use parking_lot::Mutex;
 use rand::prelude::*;
@@ -124,6 +125,46 @@ fn adjacent_records_take_one_call_and_an_error_removes_only_the_damaged_one() {
         Vec::from_iter(blocks.iter().map(|block| fixture.has_record(block))),
         expected.map(|result| result.is_ok())
     );
+}
+
+#[test]
+fn a_large_record_is_written_by_pages_and_ends_at_a_purge_or_an_eviction() {
+    for event in ["nothing", "purge", "eviction"] {
+        let fixture = Fixture::new(create_config(3, 4 * PAGE_BYTES));
+        let block = Block::new("a", 0, 0, 3 * PAGE_BYTES);
+        let gate = fixture.device.hold_calls(Operation::Write, 1);
+        fixture.commit(&block);
+        wait_until("the write is held", || gate.arrival_count.load(SeqCst) == 1);
+        assert_eq!(
+            (fixture.host.pin_count.load(SeqCst), fixture.device.written_bytes.load(SeqCst)),
+            (0, PAGE_BYTES)
+        );
+        match event {
+            "purge" => _ = fixture.tier.lock().purge("a", None),
+            "eviction" => fixture.evict(&block),
+            _ => {}
+        }
+        gate.release();
+        wait_until("the job has ended", || {
+            fixture.has_record(&block) || fixture.tier.lock().count_entries() == 0
+        });
+        let expected = if event == "nothing" { Ok(()) } else { Err(ReadFailure::NotFound) };
+        assert_eq!(fixture.read_block(&block), expected, "{event}");
+        assert_eq!(fixture.device.written_bytes.load(SeqCst) > PAGE_BYTES, expected.is_ok(), "{event}");
+    }
+}
+
+#[test]
+fn a_large_record_survives_its_copy() {
+    let fixture = Fixture::new(create_config(4, 5 * PAGE_BYTES));
+    let mut blocks = (0..).map(|number| Block::new("a", number, number, PAGE_BYTES + 50_000));
+    let used = blocks.next().unwrap();
+    fixture.store_block(&used);
+    for block in blocks.take(18) {
+        fixture.store_block(&block);
+        fixture.read_block(&used).unwrap();
+    }
+    assert!(fixture.tier.lock().get_counters().copied_bytes > 0);
 }
 
 #[test]
