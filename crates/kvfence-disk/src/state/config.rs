@@ -16,6 +16,8 @@ const MAX_SEGMENT_COUNT: u32 = 1 << 22;
 const MIN_INDEX_BYTES: u64 = 16 << 10;
 /// Keeps the number of entries below 2^32.
 const MAX_INDEX_BYTES: u64 = 512 << 30;
+/// One page for each reader thread of a drive.
+const FULL_QUEUE_BYTES: u64 = 32 << 20;
 const DEFAULT_DRIVE_WRITES_PER_DAY: u64 = 4;
 const BURST_SECONDS: u64 = 600;
 /// Admission acts only when half of the burst is spent. A burst above this fraction of the drives would let tenants that
@@ -65,7 +67,8 @@ pub struct Config {
 }
 
 impl Config {
-    /// Returns the defaults beside `memory_bytes` of block memory: 1/32 of it for the index, 1/64 for reads, and
+    /// Returns the defaults beside `memory_bytes` of block memory: 1/32 of it for the index, 1/64 for reads
+    /// (up to 1/16 of a small memory), and
     /// four drive writes a day after the first fill, with the burst of [`Self::set_write_limit`].
     pub fn new(drives: Vec<DriveLayout>, memory_bytes: u64, seed: u64) -> Self {
         let mut config = Self {
@@ -75,7 +78,7 @@ impl Config {
             write_burst_bytes: 0,
             max_burst_bytes_when_full: 0,
             first_fill_bytes: 0,
-            read_buffer_bytes: memory_bytes / 64,
+            read_buffer_bytes: (memory_bytes / 64).max(FULL_QUEUE_BYTES.min(memory_bytes / 16)),
             seed,
         };
         config.set_write_limit(config.count_capacity_bytes().div_ceil(86_400 / DEFAULT_DRIVE_WRITES_PER_DAY));
