@@ -202,6 +202,12 @@ impl<V> HitDensityPolicy<V> {
         self.tenants.protect_chain(tenant_index, entry.last_used_at, self.clock);
     }
 
+    /// Makes the blocks since `started_at`, a value of [`Self::clock`], go last like those of a chain that is being written.
+    /// It has no effect once they exceed what such a chain may protect.
+    pub fn protect_burst(&mut self, started_at: u64) {
+        self.protection.record_burst(started_at, self.clock, |divisor| self.resident_bytes / divisor);
+    }
+
     /// See [`EvictionPolicy::record_use`].
     pub fn use_block(&mut self, id: BlockId, kind: UseKind) {
         let Some((queues, (&entry, _))) = self.queues.get(id) else { return };

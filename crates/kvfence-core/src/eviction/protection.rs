@@ -35,6 +35,14 @@ impl Protection {
         }
     }
 
+    /// Like [`Self::record_insertion`], but ignores a burst that is too long to keep. That is a scan, which must not
+    /// displace the blocks that are in use.
+    pub fn record_burst(&mut self, started_at: u64, now: u64, compute_duration: impl Fn(u64) -> u64) {
+        if now.wrapping_sub(started_at) <= compute_duration(MAX_AGE_DIVISOR) {
+            self.record_insertion(started_at, now, compute_duration);
+        }
+    }
+
     /// Returns the greatest age of a block that goes last.
     pub fn compute_max_age(&self, now: u64, compute_duration: impl Fn(u64) -> u64) -> u64 {
         let [previous_age, current_age] = self.chain_starts.map(|time| now.wrapping_sub(time));

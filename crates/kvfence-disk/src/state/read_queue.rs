@@ -65,6 +65,10 @@ pub(super) struct ReadQueue {
 }
 
 impl ReadQueue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.waiters.len() >= MAX_WAITER_COUNT
     }

@@ -114,6 +114,11 @@ impl DiskState {
         self.drives.iter_mut().any(|drive| drive.reads.cancel(waiter))
     }
 
+    /// Whether any drive has a read that is queued or in flight.
+    pub fn has_reads(&self) -> bool {
+        self.drives.iter().any(|drive| !drive.reads.is_empty())
+    }
+
     /// Whether [`Self::poll_read`] has something to do.
     pub fn has_read_work(&self, drive_index: usize) -> bool {
         self.find_next_read(drive_index).is_some()

@@ -113,13 +113,14 @@ impl BlockStore {
         let mut victims = Vec::new();
         let mut state = self.state.lock();
         let limits = TenantLimits::new(self.context.get_max_age(&namespace.tenant), None, now);
+        let reads = completion.finish(limits, now).into_iter();
+        state.index.protect_read_burst();
         let mut insert_block = |LoadedBlock { key, info, buffer }| {
             let name = self.create_name(&namespace, &key);
             if state.index.disk().is_some() && state.find_block(&name, now).is_none() {
                 victims.extend(self.insert_read_block(&mut state, &name, (info, buffer), now));
             }
         };
-        let reads = completion.finish(limits, now).into_iter();
         reads
             .map(|read| FinishedRead { waiters: read.waiters, result: read.result.map(&mut insert_block) })
             .collect()

@@ -78,6 +78,8 @@ pub(super) struct Index {
     receipts: ReceiptTable,
     pub(super) removals: RemovalLog,
     disk: Option<DiskLink>,
+    /// See [`Self::protect_read_burst`].
+    read_burst_started_at: Option<u64>,
     /// The argument of the last [`Self::advance_timestamp`].
     now: Timestamp,
     total: Usage,
@@ -90,6 +92,7 @@ impl Index {
     pub(super) fn new(disk: Option<DiskLink>) -> Self {
         Self {
             disk,
+            read_burst_started_at: None,
             now: Timestamp::ZERO,
             blocks: HitDensityPolicy::default(),
             partitions: BTreeMap::new(),
@@ -141,6 +144,15 @@ impl Index {
         {
             disk.offer_block(block, history.position, cause, self.now);
         }
+    }
+
+    /// Call it before each batch of blocks returns from a drive. Until the drives are idle, the blocks that they have read go
+    /// last, so that a slightly later request for the same prompt does not queue them again.
+    pub(super) fn protect_read_burst(&mut self) {
+        let started_at = self.read_burst_started_at.unwrap_or(self.blocks.clock());
+        self.blocks.protect_burst(started_at);
+        self.read_burst_started_at =
+            self.disk().is_some_and(|disk| disk.lock().has_reads()).then_some(started_at);
     }
 
     /// Removes the copy with `id` from memory and from the drives.

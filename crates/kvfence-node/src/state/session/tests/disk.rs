@@ -296,6 +296,25 @@ fn burst_reads_each_block_once_and_first_blocks_first() {
 }
 
 #[test]
+fn later_duplicate_finds_the_blocks_of_a_running_burst_in_memory() {
+    let mut fixture = Fixture::new();
+    for number in 200..200 + 4 * MEMORY_BLOCKS {
+        fixture.put_block(number);
+        fixture.run_writes();
+        for recent in (200..=number).rev().take(MEMORY_BLOCKS as usize / 2) {
+            fixture.probe_block(recent, Purpose::Restore);
+        }
+    }
+    fixture.send_get(1, 0..8);
+    for index in 0..6 {
+        fixture.finish_read(fixture.begin_read().unwrap());
+        assert_eq!(fixture.take_replies().0, [(1, index)]);
+    }
+    fixture.send_get(2, 0..6);
+    assert_eq!(fixture.take_replies().0.len(), 6);
+}
+
+#[test]
 fn reads_follow_the_positions_in_the_prompt_across_gets() {
     let mut fixture = Fixture::new();
     let store = fixture.node.get_store().unwrap();
