@@ -1,6 +1,6 @@
 """Measure one node with a disk file: its restore rate, its memory hits beside a drive's faults, a burst, or its memory.
 
-The node runs on the first four of this process's cores, and the clients on at least two others.
+The node runs on the first four of this process's cores, and the clients on at least four others.
 """
 
 import argparse
@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
 from local_cluster import (
@@ -147,34 +147,52 @@ def inject_fault(node: Json, fault: str) -> AbstractContextManager[object]:
     return start_process(["strace", "-qq", "-o/dev/null", f"-einject=preadv,pwrite64:{fault}", *flags])
 
 
-def measure_memory_hits(directory: Path) -> None:
+def run_memory_hits(nodes: list[Json], directory: Path, load: list[Json], fault: str | None) -> str:
+    """Restore 16 MiB from memory 150 times a second, beside another client's `load`, and describe the latencies."""
     generator = random.Random()
     hits = [
-        create_request(generator.uniform(0, 8000), 1000 + index % 8, 8, deadline_ms=1000)
-        for index in range(800)
+        create_request(generator.uniform(0, 8000), 1000, 8, tenant="other", deadline_ms=1000)
+        for _ in range(1200)
     ]
-    hit_flags = write_trace(directory / "hits", hits)
-    cycle_flags = [*write_trace(directory / "cycles", create_cycles(0, 20)), "--buffer-memory=512MiB"]
-    # The other client has cores of its own, so that only the node is shared.
-    cores = CLIENT_CORES.split(",")
-    hit_cores, cycle_cores = ",".join(cores[: len(cores) // 2]), ",".join(cores[len(cores) // 2 :])
-    with start_filled_node(directory) as nodes:
-        run_replay(nodes, hit_flags, hit_cores)
-        cycle_command = pin_command(cycle_cores, build_replay_command(nodes, cycle_flags))
-        faults = {"failing": "error=EIO", "stalled": "delay_enter=30s"}
-        for condition in ["usual", "saturated", "usual", "stalled", "usual", "failing"]:
-            with (
-                inject_fault(nodes[0], faults[condition]) if condition in faults else nullcontext(),
-                start_process(cycle_command) if condition != "usual" else nullcontext(),
-            ):
-                time.sleep(1)
-                report = run_replay(nodes, hit_flags, hit_cores)
-            latency = report["restore_ms"]
-            print(
-                f"{condition}: p50 {latency['p50']:.2f} ms, p99 {latency['p99']:.2f} ms, hit rate"
-                f" {report['prefix_hit_rate']:.3f}, {report['deadline_violations']} late calls",
-                flush=True,
+    hit_flags = [write_trace(directory / "hits", hits)[0], "--warmup=0.25"]
+    load_flags = [*write_trace(directory / "load", load), "--buffer-memory=512MiB"]
+    # Each client has cores of its own, so that only the node is shared.
+    hit_cores, load_cores = ",".join(CORES[4:6]), ",".join(CORES[6:])
+    with (
+        start_process(pin_command(hit_cores, build_replay_command(nodes, hit_flags))) as hit_process,
+        ExitStack() as stack,
+    ):
+        time.sleep(1)
+        if fault:
+            stack.enter_context(inject_fault(nodes[0], fault))
+        if load:
+            stack.enter_context(
+                start_process(pin_command(load_cores, build_replay_command(nodes, load_flags)))
             )
+        report = json.loads(hit_process.communicate()[0])
+    return (
+        f"p50 {report['restore_ms']['p50']:.2f} ms, p99 {report['restore_ms']['p99']:.2f} ms,"
+        f" hit rate {report['prefix_hit_rate']:.3f}, {report['deadline_violations']} late calls"
+    )
+
+
+def measure_memory_hits(directory: Path) -> None:
+    disk_load = create_cycles(0, 20)
+    # These requests miss while the drive is out of use, and their client then stores the blocks again.
+    paced_load = [request | {"time_ms": index * STORE_INTERVAL_MS} for index, request in enumerate(disk_load)]
+    conditions: list[tuple[str, list[Json], str | None]] = [
+        ("idle", [], None),
+        ("saturated from memory", [create_request(0, index % 8) for index in range(2000)], None),
+        ("saturated from disk", disk_load, None),
+        ("saturated from a drive of 0.4 GB/s", disk_load, "delay_enter=80ms"),
+        ("idle", [], None),
+        ("0.4 GB/s from disk", paced_load, None),
+        ("stalled", paced_load, "delay_enter=30s"),
+        ("failing", paced_load, "error=EIO"),
+    ]
+    with start_filled_node(directory) as nodes:
+        for name, load, fault in conditions:
+            print(f"{name}: {run_memory_hits(nodes, directory, load, fault)}", flush=True)
 
 
 def measure_burst(directory: Path) -> None:
