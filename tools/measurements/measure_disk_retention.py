@@ -1,4 +1,4 @@
-"""Measure what nodes with disk files keep through a rolling restart, or of a preload, under the workload `agents`.
+"""Measure what disks keep through a rolling restart, or of a preload, under the workload `agents`.
 
 Blocks have 4 KiB instead of 2 MiB, and the sizes are scaled to match.
 """
@@ -94,13 +94,13 @@ def measure_rolling_restart(directory: Path, options: argparse.Namespace) -> Non
     added_amplification = (report["amplification"] - 1) * options.seconds / SECONDS_PER_DAY
     print(
         f"{import_count:.0f} of {NODE_COUNT} disks kept in {restart_seconds:.0f} s; amplification"
-        f" {report['amplification']:.3f} for {options.seconds} s, which adds {added_amplification:.4f} to a day's;"
-        f" {report['wrong_hits']} wrong hits; {format_reasons(report)}"
+        f" {report['amplification']:.3f} for {options.seconds} s, which adds"
+        f" {added_amplification:.4f} to a day's; {report['wrong_hits']} wrong hits; {format_reasons(report)}"
     )
 
 
 def measure_preload(directory: Path, options: argparse.Namespace) -> None:
-    """Store all 2,000 prompts on one node, run an hour of that node's share of the peak in a minute, and restore them."""
+    """Store 2,000 prompts on one node, run an hour of a 48th of the peak in a minute, and restore them."""
     prompt_flags = write_trace(
         directory / "trace", [create_request(5 * prompt, prompt, 80) for prompt in range(2000)]
     )
@@ -114,7 +114,8 @@ def measure_preload(directory: Path, options: argparse.Namespace) -> None:
         block_count = (read_metric(nodes[0], "disk_written_bytes_total") - preload_bytes) / 4096
         report = run_replay(nodes, [*prompt_flags, "--block-bytes=4KiB"])
     print(
-        f"hit rate {report['prefix_hit_rate']:.4f} after {block_count:.0f} further writes; {format_reasons(report)}"
+        f"hit rate {report['prefix_hit_rate']:.4f} after {block_count:.0f} further writes;"
+        f" {format_reasons(report)}"
     )
 
 

@@ -1,4 +1,4 @@
-"""Measure one node with a disk file: its restore rate, its memory hits beside a drive's faults, a burst, or its memory.
+"""Measure one node with a disk file: its rate, its memory hits beside the drive, a burst, or its memory.
 
 The node runs on the first four of this process's cores, and the clients on at least four others.
 """
@@ -89,7 +89,7 @@ def read_metric(node: Json, name: str) -> float:
 
 
 def measure_fio(directory: Path) -> float:
-    """Return the bytes a second of 16 threads that read 2 MiB into huge pages, from the part of the file in use."""
+    """Return the bytes a second of 16 threads that read 2 MiB into huge pages."""
     command = [
         *("fio", "--name=read", f"--filename={next(directory.glob('*.disk'))}", "--readonly", "--direct=1"),
         *("--thread", "--group_reporting", "--rw=randread", "--bs=2m", "--iomem_align=2097152"),
@@ -128,16 +128,16 @@ def measure_rate(directory: Path) -> None:
         fio_rate = (fio_rate + measure_fio(directory)) / 2
     rate, disk_rate = compute_rate(report), read_bytes / report["restore_ms"]["max"] * 1000
     print(
-        f"kvfence {rate / 1e9:.2f} GB/s at hit rate {report['prefix_hit_rate']:.3f}, {disk_rate / 1e9:.2f} from disk,"
-        f" {cpu_seconds / read_bytes * 1e9:.2f} CPU-s/GB; fio {fio_rate / 1e9:.2f}; ratio {disk_rate / fio_rate:.2f}"
+        f"kvfence {rate / 1e9:.2f} GB/s at hit rate {report['prefix_hit_rate']:.3f},"
+        f" {disk_rate / 1e9:.2f} from disk, {cpu_seconds / read_bytes * 1e9:.2f} CPU-s/GB;"
+        f" fio {fio_rate / 1e9:.2f}; ratio {disk_rate / fio_rate:.2f}"
     )
     next(directory.glob("*.disk")).unlink()
-    if not os.environ.get("SKIP"):
-        report = measure_extstore(directory, replay_flags)
-        print(
-            f"extstore {compute_rate(report) / 1e9:.2f} GB/s at hit rate {report['prefix_hit_rate']:.3f};"
-            f" ratio {rate / compute_rate(report):.2f}"
-        )
+    report = measure_extstore(directory, replay_flags)
+    print(
+        f"extstore {compute_rate(report) / 1e9:.2f} GB/s at hit rate {report['prefix_hit_rate']:.3f};"
+        f" ratio {rate / compute_rate(report):.2f}"
+    )
 
 
 def inject_fault(node: Json, fault: str) -> AbstractContextManager[object]:
@@ -148,7 +148,7 @@ def inject_fault(node: Json, fault: str) -> AbstractContextManager[object]:
 
 
 def run_memory_hits(nodes: list[Json], directory: Path, load: list[Json], fault: str | None) -> str:
-    """Restore 16 MiB from memory 150 times a second, beside another client's `load`, and describe the latencies."""
+    """Restore 16 MiB from memory 150 times a second, beside another client's `load`."""
     generator = random.Random()
     hits = [
         create_request(generator.uniform(0, 8000), 1000, 8, tenant="other", deadline_ms=1000)
@@ -196,7 +196,7 @@ def measure_memory_hits(directory: Path) -> None:
 
 
 def measure_burst(directory: Path) -> None:
-    """Four clients request the same three prompts within 50 ms, one of them cancels, and short requests go between."""
+    """Four clients request the same three prompts within 50 ms and one cancels, beside short requests."""
     generator, prompt_blocks = random.Random(), MEMORY_BYTES * 3 // 8 // 3 // BLOCK_BYTES
     long_prompts, short_prompts = range(2000, 2003), range(3000, 3008)
     stores = [create_request(index * 400, prompt, prompt_blocks) for index, prompt in enumerate(long_prompts)]
@@ -218,8 +218,9 @@ def measure_burst(directory: Path) -> None:
         report = run_replay(nodes, write_trace(directory / "burst", burst), CLIENT_CORES)
         read_count = (read_metric(nodes[0], "disk_read_bytes_total") - start_bytes) / BLOCK_BYTES
     print(
-        f"{read_count:.0f} reads for {3 * prompt_blocks + 16} blocks; hit rate {report['prefix_hit_rate']:.3f};"
-        f" slowest {report['restore_ms']['max']:.0f} ms; {format_reasons(report)}"
+        f"{read_count:.0f} reads for {3 * prompt_blocks + 16} blocks;"
+        f" hit rate {report['prefix_hit_rate']:.3f}; slowest {report['restore_ms']['max']:.0f} ms;"
+        f" {format_reasons(report)}"
     )
 
 
@@ -236,9 +237,8 @@ def measure_resident_memory(directory: Path) -> None:
             flags = [*write_trace(directory / "trace", requests), f"--block-bytes={block_bytes}"]
             run_replay(nodes, flags, CLIENT_CORES)
             limit_bytes = MEMORY_BYTES + read_metric(nodes[0], "disk_index_capacity_bytes")
-            print(
-                f"blocks of {block_bytes} bytes: {read_peak_resident_bytes(nodes[0]['pid']) / limit_bytes:.3f}"
-            )
+            ratio = read_peak_resident_bytes(nodes[0]["pid"]) / limit_bytes
+            print(f"blocks of {block_bytes} bytes: {ratio:.3f}")
 
 
 def main() -> None:
