@@ -22,7 +22,7 @@ from local_cluster import (
 from measure_disk_tier import create_request, read_metric, write_trace
 from pinned_cluster import READY_TIMEOUT_SECONDS, is_ready
 
-NODE_COUNT, SECONDS_PER_DAY = 48, 86_400
+NODE_COUNT, WARMUP_SECONDS, SECONDS_PER_DAY = 48, 40, 86_400
 AGENTS_FLAGS = ["--workload=agents", "--block-bytes=4KiB", "--clients=4", "--warmup=0"]
 
 
@@ -77,7 +77,7 @@ def measure_rolling_restart(directory: Path, options: argparse.Namespace) -> Non
             flag for flag in build_replay_command(nodes, flags) if not flag.startswith("--server-pids")
         ]
         replay = stack.enter_context(start_process(command))
-        time.sleep(40)
+        time.sleep(WARMUP_SECONDS)
         started_at, import_count = time.monotonic(), 0.0
         for index, node in enumerate(nodes):
             node["process"].terminate()
@@ -87,7 +87,7 @@ def measure_rolling_restart(directory: Path, options: argparse.Namespace) -> Non
             wait_until_ready(nodes[index])
             import_count += read_metric(nodes[index], "disk_imports_total")
         restart_seconds = time.monotonic() - started_at
-        if replay.poll() is not None:
+        if WARMUP_SECONDS + restart_seconds > options.seconds:
             raise TimeoutError(f"the restarts took {restart_seconds:.0f} s; raise --seconds")
         report = json.loads(replay.communicate()[0])
     # This also charges the restart with what the run would have lost without it.
@@ -126,7 +126,7 @@ def main() -> None:
     parser.add_argument("--directory", default="/var/tmp", help="needs 4 GiB")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--first-port", type=int, default=15_000, help="of 97 ports for the rolling restart")
-    parser.add_argument("--seconds", type=int, default=720, help="of load beside the rolling restart")
+    parser.add_argument("--seconds", type=int, default=960, help="of load beside the rolling restart")
     parser.add_argument("--drain-timeout", default="0s", help="a drain would move all of such a small disk")
     parser.add_argument(
         "--delay-seconds", type=float, default=7, help="stands for the checkpoint of a large disk"
