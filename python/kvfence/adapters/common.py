@@ -7,6 +7,8 @@ import json
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+import kvfence
+
 REQUEST_RULES_VERSION = "6"
 """In every engine's identity. Incremented when earlier releases of an adapter could store wrong state."""
 
@@ -38,6 +40,19 @@ class CallCounter:
 def compute_digest(*values: object) -> str:
     """Return a digest of JSON-like `values`, for an identity field. Other objects count as their `str`."""
     return hashlib.sha256(json.dumps(values, default=str).encode()).hexdigest()
+
+
+def describe_extras(
+    client: kvfence.Client, extras: Mapping[str, str], settings: Mapping[str, Mapping[str, str]]
+) -> None:
+    """Let `kvfence diagnose` name the setting in which engines differ. `settings` has those of each extra."""
+    for name, values in settings.items():
+        client.describe_extra(name, extras[name], dict(values))
+
+
+def hash_settings(settings: Mapping[str, object], prefix: str = "") -> dict[str, str]:
+    """Return the digest of each value, for `describe_extras`."""
+    return {prefix + name: compute_digest(value) for name, value in settings.items()}
 
 
 def get_flag(settings: Mapping[str, Any], name: str) -> bool:

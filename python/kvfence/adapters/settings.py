@@ -65,6 +65,8 @@ class Settings:
             [seed.strip() for seed in seeds],
             token.strip() if token else None,
             token_file=token_file,
+            # An adapter knows which of the restored tokens its engine uses.
+            reports_served_tokens=True,
             default_timeout=float(self.values.get("timeout", 1.0)),
             **{name: self.values[name] for name in _CLIENT_OPTION_NAMES if name in self.values},
         )

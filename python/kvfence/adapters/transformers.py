@@ -181,8 +181,10 @@ class PrefixCache:
             if is_quarantined := self._is_quarantined(keys):
                 self._status.record_bypass(FAILED_AUDIT)
             activity = self._observe_threads()
+            start_time = time.monotonic()
             for start in range(restored_blocks * block_tokens, len(tokens), block_tokens):
                 logits = self._run_model(tokens[start : start + block_tokens], cache)
+            self._report_prefill(len(tokens) - restored_blocks * block_tokens, start_time, logits.device)
             may_store = restored_blocks < len(keys) and self._verify_state(activity) and not is_quarantined
         computed_keys, computed_state = keys[:0], []
         if may_store:
@@ -236,6 +238,13 @@ class PrefixCache:
         outcome = self._client.store(keys, self._layout.select_blocks(buffers, len(keys)), timeout)
         log_committed_blocks(_logger, keys.to_list(), outcome.statuses)
         return sum(status in STORED_STATUSES for status in outcome.statuses)
+
+    def _report_prefill(self, token_count: int, start_time: float, device: torch.device) -> None:
+        """A partial block takes longer for each token than the blocks that a hit replaces."""
+        if token_count >= self.identity.block_tokens:
+            if device.type == "cuda":
+                torch.cuda.synchronize(device)
+            self._client.report_prefill(self.identity, token_count, time.monotonic() - start_time)
 
     def _is_quarantined(self, keys: kvfence.KeyChain) -> bool:
         return bool(self._quarantine and keys) and keys[:1].to_list()[0] in self._quarantine

@@ -14,7 +14,7 @@ from sglang.srt.configs.hybrid_arch import mambaish_config
 from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from kvfence.adapters.allowlist import Refusals, list_plugins
-from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
+from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest, hash_settings
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.quantization import refuse_hidden_overflow
 from kvfence.adapters.sglang.releases import RELEASES
@@ -188,15 +188,28 @@ def _check_arguments(refusals: Refusals) -> None:
         )
 
 
-def describe_server(config: Any) -> dict[str, str]:
-    """Return the identity fields that all host pools of this rank share, apart from the weights."""
-    model = runtime_context.process_model_config()
-    arguments = {
+def _read_identity_arguments() -> dict[str, object]:
+    return {
         name: sorted(value) if isinstance(value := get_argument(name), set) else value
         for name, namespace in _get_namespaces().items()
         if namespace in _IDENTITY_NAMESPACES or name in _IDENTITY_ARGUMENTS
     }
-    variables = read_identity_variables()
+
+
+def list_settings() -> dict[str, dict[str, str]]:
+    """Return the settings behind the digests of `describe_server`, for `describe_extras`."""
+    configuration = runtime_context.process_model_config().hf_config.to_dict() | {"_name_or_path": None}
+    return {
+        "arguments": hash_settings(_read_identity_arguments()),
+        "environment": hash_settings(read_identity_variables()),
+        "model": hash_settings(configuration),
+    }
+
+
+def describe_server(config: Any) -> dict[str, str]:
+    """Return the identity fields that all host pools of this rank share, apart from the weights."""
+    model = runtime_context.process_model_config()
+    arguments, variables = _read_identity_arguments(), read_identity_variables()
     _logger.info("kvfence shares blocks only with servers that have the same values of %s", list(variables))
     return {
         "sglang_version": sglang.__version__,

@@ -19,7 +19,13 @@ from sglang.srt.mem_cache.hicache_storage import (
 
 import kvfence
 from kvfence.adapters.allowlist import SERVE_SETTING, RefusalError, handle_refusal
-from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, find_caller_variable, get_flag
+from kvfence.adapters.common import (
+    NON_FINITE_STATUS,
+    STORED_STATUSES,
+    describe_extras,
+    find_caller_variable,
+    get_flag,
+)
 from kvfence.adapters.held_files import UnverifiedWeightsError
 from kvfence.adapters.quantization import HIDDEN_OVERFLOW
 from kvfence.adapters.settings import Settings
@@ -30,7 +36,7 @@ from kvfence.adapters.sglang.overflow import may_hide_overflow
 from kvfence.adapters.sglang.pools import HostPool, is_always_sharded
 from kvfence.adapters.sglang.prefix_times import PrefixTimes, install_insertion_hooks
 from kvfence.adapters.sglang.requests import install_request_guard
-from kvfence.adapters.sglang.server import check_server, describe_server
+from kvfence.adapters.sglang.server import check_server, describe_server, list_settings
 from kvfence.adapters.sglang.weights import compute_server_weights_digest, count_weight_updates
 from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
 from kvfence.adapters.status import REFUSED_CONFIGURATION, UNVERIFIED_WEIGHTS, WEIGHTS_CHANGED, ExportedStatus
@@ -80,6 +86,7 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         self._pools: dict[str, HostPool] = {}
         self._chains = ChainIndex()
         self._client = settings.create_client()
+        describe_extras(self._client, self._fields, list_settings())
         self.prefix_times = PrefixTimes()
         # With --enable-metrics, it writes to the directory from which the HTTP server reads all processes.
         self._collector = ClientCollector(self._client, {"client": f"rank-{config.pp_rank}-{config.tp_rank}"})
@@ -228,6 +235,10 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         if any(OUTDATED_STATUS in each for each in statuses.values()):
             self._record_outdated_store()
         results = {name: self._pools[name].reduce_statuses(each, accepted) for name, each in statuses.items()}
+        if not is_store and _KV_POOL_NAME in results and self._config.tp_rank == self._config.pp_rank == 0:
+            page_count = [*results[_KV_POOL_NAME], False].index(False)
+            identity = arguments[_KV_POOL_NAME][0].identity
+            self._client.report_served_tokens(identity, page_count * identity.block_tokens)
         return failures | results if self._is_enabled() else failures
 
     def _derive_keys(self, transfer: PoolTransfer, extra_info: Any, is_store: bool) -> kvfence.KeyChain:

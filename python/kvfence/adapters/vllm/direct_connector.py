@@ -20,12 +20,12 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 
 import kvfence
 from kvfence.adapters.audits import FRACTION_SETTING
-from kvfence.adapters.common import find_caller_variable
+from kvfence.adapters.common import describe_extras, find_caller_variable
 from kvfence.adapters.vllm.acceptance import DIRECT_COVERAGE, check_configuration
 from kvfence.adapters.vllm.audit_pages import compare_pages
 from kvfence.adapters.vllm.audit_requests import AuditRequests
 from kvfence.adapters.vllm.groups import list_groups
-from kvfence.adapters.vllm.identity import describe_worker, get_model_version
+from kvfence.adapters.vllm.identity import describe_worker, get_model_version, list_settings
 from kvfence.adapters.vllm.lora_restarts import install_restart_hook
 from kvfence.adapters.vllm.messages import PagePairs, StepPlan, StepReport, WorkerStatus
 from kvfence.adapters.vllm.metrics import ClientSampler, DirectMetrics, DirectStats
@@ -38,6 +38,7 @@ from kvfence.adapters.vllm.pages import (
     choose_pages_per_block,
 )
 from kvfence.adapters.vllm.planner import Planner
+from kvfence.adapters.vllm.prefill_meter import PrefillMeter
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
 from kvfence.adapters.vllm.siblings import has_consumer_sibling
 from kvfence.adapters.vllm.staging import StagedPages, view_layer_span
@@ -167,6 +168,7 @@ class KvfenceConnector(KVConnectorBase_V1):
             self._scheduler_guard,
             hash_suffix=_describe_pipeline(identities) if parallel.pipeline_parallel_size > 1 else b"",
         )
+        self._prefill_meter = PrefillMeter(self._engine_scheduler, self._client, identities[0], len(ranks))
         self._audits = AuditRequests(
             self._engine_scheduler, identities[0], self._options, self._scheduler_guard, len(ranks)
         )
@@ -188,6 +190,7 @@ class KvfenceConnector(KVConnectorBase_V1):
     def build_connector_meta(self, scheduler_output: Any) -> _PlanMetadata:
         page_ids = self._scheduler_guard.list_written_pages(scheduler_output.num_scheduled_tokens)
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
+        self._prefill_meter.start_step(scheduler_output)
         token_counts = scheduler_output.num_scheduled_tokens
         loaded_blocks = {
             each: block_indices
@@ -236,6 +239,7 @@ class KvfenceConnector(KVConnectorBase_V1):
         layout = PageLayout.from_tensors(tensors, self._kv_cache_config.num_blocks, layer_bytes)
         self._worker_guard.install_hooks()
         self._identity = self._derive_identity(layout)
+        describe_extras(self._client, self._identity.extras, list_settings(self._vllm_config))
         memory = view_layer_span(tensors, layout)
         dtype = get_attention_dtype(self._vllm_config, self._group.specs)
         pages: Pages

@@ -20,7 +20,7 @@ from vllm.model_executor.layers.quantization.base_config import QuantizationConf
 from vllm.model_executor.model_loader.utils import get_model_cls
 
 from kvfence.adapters.allowlist import list_plugins
-from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest, find_caller_variable
+from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest, find_caller_variable, hash_settings
 from kvfence.adapters.held_files import UnverifiedWeightsError
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.status import UNVERIFIED_WEIGHTS
@@ -127,6 +127,16 @@ def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, A
     return {name: merge_values([rank[name] for rank in ranks]) for name in fields}
 
 
+def list_settings(config: Any) -> dict[str, dict[str, str]]:
+    """Return the settings behind the fields `settings` and `environment`, for `describe_extras`."""
+    settings = hash_settings({path: get_setting(config, path) for path in _INCLUDED_SETTINGS})
+    for path in _IGNORED_FIELDS:
+        settings |= hash_settings(_describe_section(get_setting(config, path), path), f"{path}.")
+    settings |= hash_settings(config.model_config.hf_config.to_dict() | {"_name_or_path": None}, "hf_config.")
+    variables = {name: value for name, value in read_identity_variables().items() if name in os.environ}
+    return {"settings": settings, "environment": hash_settings(variables)}
+
+
 def merge_values(values: list[str]) -> str:
     """Return one identity field for the `values` of several ranks. It stays readable if they are equal."""
     return values[0] if len(set(values)) == 1 else compute_digest(values)
@@ -202,12 +212,13 @@ def _log_separating_names(config: Any, variables: Mapping[str, object]) -> None:
         _logger.info("kvfence shares blocks only with engines that have the same values of %s", names)
 
 
-def _hash_settings(config: Any) -> str:
-    def describe_section(section: Any, path: str) -> dict[str, Any]:
-        return {each.name: getattr(section, each.name, None) for each in _list_identity_fields(section, path)}
+def _describe_section(section: Any, path: str) -> dict[str, Any]:
+    return {each.name: getattr(section, each.name, None) for each in _list_identity_fields(section, path)}
 
+
+def _hash_settings(config: Any) -> str:
     models = [
-        (describe_section(each, "model_config"), each.hf_config.to_dict() | {"_name_or_path": None})
+        (_describe_section(each, "model_config"), each.hf_config.to_dict() | {"_name_or_path": None})
         for each in list_model_configs(config)
     ]
     model_class = get_model_cls(config.model_config)
@@ -216,7 +227,7 @@ def _hash_settings(config: Any) -> str:
         models,
         # The package shows whether the class is the model's own code.
         type(config.model_config.hf_config).__module__.partition(".")[0],
-        [describe_section(get_setting(config, path), path) for path in _IGNORED_FIELDS],
+        [_describe_section(get_setting(config, path), path) for path in _IGNORED_FIELDS],
         [get_setting(config, path) for path in _INCLUDED_SETTINGS],
         # The replicas split the experts, and their number selects the kernels that combine the results.
         config.model_config.is_moe and config.parallel_config.data_parallel_size,

@@ -174,7 +174,7 @@ class Planner:
             if admission := self._admissions.get(request_id):
                 if admission.initial_tokens is None:
                     admission.initial_tokens = admission.request.num_computed_tokens
-                    self._report_misses(admission)
+                    self._report_request(admission)
                 self._plan_store(admission)
         plan, self._plan = self._plan, StepPlan()
         # Checked here, because vLLM calls `finish_request` before it delivers the report of that step.
@@ -224,13 +224,19 @@ class Planner:
         (page_ids,) = self._cache_manager.get_block_ids(request.request_id)
         return list(page_ids)
 
-    def _report_misses(self, admission: _Admission) -> None:
-        """Report the blocks behind the local hit and the load. The workers' loads report their own."""
+    def _report_request(self, admission: _Admission) -> None:
+        """Report the loaded tokens, and the blocks behind the local hit and the load.
+
+        The workers' loads report their own blocks.
+        """
         request = admission.request
+        loaded_tokens = min(admission.load_end_tokens, request.num_computed_tokens) - admission.local_tokens
+        self._client.report_served_tokens(self._identities[0], max(0, loaded_tokens))
         first_block = max(request.num_computed_tokens, admission.load_end_tokens) // self._block_tokens
         block_count = count_requested_tokens(request) // self._block_tokens - first_block
         if block_count > 0 and self._guard.may_load():
-            self._client.report_misses(self._identities[0], block_count * len(self._identities))
+            for identity in self._identities:
+                self._client.report_misses(identity, block_count, position=first_block)
 
     def _plan_store(self, admission: _Admission) -> None:
         """Store the confirmed blocks that fit the limit. The others are offered again in later steps."""

@@ -151,9 +151,12 @@ class RowClient:
         handle = self._client.submit_lookup(chain, timeout, allow_holes=True, mode=mode)
         return RowCall(names, handle, self._format.part_count)
 
-    def report_misses(self, row_count: int) -> None:
-        """Add the blocks of `row_count` rows to the misses of the prefix hit rate."""
-        self._client.report_misses(self._identity, row_count * self._format.part_count)
+    def report_request(self, loaded_block_count: int, computed_tokens: int, missed_row_count: int) -> None:
+        """Count the tokens of the loaded blocks, and the missed rows that follow `computed_tokens`."""
+        identity, part_count = self._identity, self._format.part_count
+        self._client.report_served_tokens(identity, loaded_block_count * identity.block_tokens)
+        position = computed_tokens // identity.block_tokens * part_count
+        self._client.report_misses(identity, missed_row_count * part_count, position=position)
 
     def start_transfer(
         self,

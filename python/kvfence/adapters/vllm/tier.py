@@ -184,7 +184,7 @@ class KvfenceTier(SecondaryTierManager):
         return now - state.row_wait_start_time < self._options.get_transfer_timeout(0)
 
     def list_loaded_blocks(self, request_id: str) -> list[int]:
-        """Return the indices of the blocks that kvfence supplied. Call it before `report_misses`."""
+        """Return the indices of the blocks that kvfence supplied. Call it before `report_request`."""
         state = self._requests.get(request_id)
         if not state or not state.requested_names:
             return []
@@ -195,8 +195,8 @@ class KvfenceTier(SecondaryTierManager):
         names = enumerate(self._list_names(state, group_id)[:block_count])
         return [index for index, name in names if name in state.requested_names and state.presence.get(name)]
 
-    def report_misses(self, request_id: str) -> None:
-        """Call it for each scheduled request. It reports the needed chunks that no load has requested."""
+    def report_request(self, request_id: str) -> None:
+        """Report a scheduled request's loaded tokens, and the needed chunks that no load has requested."""
         state = self._requests.get(request_id)
         if not state or state.reported_preemption_count == state.request.num_preemptions:
             return
@@ -207,7 +207,8 @@ class KvfenceTier(SecondaryTierManager):
                 names = self._list_requested_names(state, group_id, request.num_computed_tokens)
                 needed_names = names[-(self._window_row_counts[group_id] or len(names)) :]
                 row_count += sum(name not in state.requested_names for name in needed_names)
-            self._rows.report_misses(row_count)
+            loaded_count = len(self.list_loaded_blocks(request_id))
+            self._rows.report_request(loaded_count, request.num_computed_tokens, row_count)
         state.requested_names.clear()
 
     def has_waited_too_long(self, request_id: str) -> bool:

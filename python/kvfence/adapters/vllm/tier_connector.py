@@ -27,19 +27,20 @@ from vllm.v1.kv_offload.cpu.shared_offload_region import SHM_PATH
 
 import kvfence
 from kvfence.adapters.audits import FRACTION_SETTING
-from kvfence.adapters.common import compute_digest, find_caller_variable
+from kvfence.adapters.common import compute_digest, describe_extras, find_caller_variable
 from kvfence.adapters.vllm.acceptance import OFFLOADING_COVERAGE, check_configuration, get_setting
 from kvfence.adapters.vllm.audit_pages import compare_pages
 from kvfence.adapters.vllm.audit_requests import AuditRequests
 from kvfence.adapters.vllm.buffer_files import BufferFiles
 from kvfence.adapters.vllm.groups import MAMBA, list_groups
-from kvfence.adapters.vllm.identity import describe_worker, get_model_version, merge_values
+from kvfence.adapters.vllm.identity import describe_worker, get_model_version, list_settings, merge_values
 from kvfence.adapters.vllm.lora_restarts import install_restart_hook
 from kvfence.adapters.vllm.messages import Adapter, PagePairs, WorkerStatus
 from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_client_samples
 from kvfence.adapters.vllm.offload_limit import install_limit_filter
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import choose_pages_per_block
+from kvfence.adapters.vllm.prefill_meter import PrefillMeter
 from kvfence.adapters.vllm.row_reservations import RowReservations
 from kvfence.adapters.vllm.row_times import RowTimes
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
@@ -64,6 +65,7 @@ class _Handshake(KVConnectorHandshakeMetadata):
     fields: dict[str, str]
     row_ranges: list[RowRange]
     is_model_bounded: bool
+    settings: dict[str, dict[str, str]]
 
 
 @dataclass
@@ -180,6 +182,8 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         )
         _logger.info("kvfence is a tier of the host buffer, with %r", identity)
         self._client = self._options.settings.create_client()
+        describe_extras(self._client, identity.extras, metadata[min(metadata)].settings)
+        self._prefill_meter = PrefillMeter(self._engine_scheduler, self._client, identity, len(metadata))
         self._scheduler_guard = create_scheduler_guard(
             config,
             self._kv_cache_manager,
@@ -252,11 +256,12 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         for request_id in (*scheduler_output.finished_req_ids, *scheduler_output.num_scheduled_tokens):
             self._reservations.release_rows(request_id)
         self._reservations.finish_step()
+        self._prefill_meter.start_step(scheduler_output)
         loaded_blocks = {}
         for request_id in scheduler_output.num_scheduled_tokens:
             if block_indices := self._tier.list_loaded_blocks(request_id):
                 loaded_blocks[request_id] = block_indices
-            self._tier.report_misses(request_id)
+            self._tier.report_request(request_id)
         adapters, self._load_adapters = self._load_adapters, {}
         fields = vars(super().build_connector_meta(scheduler_output))
         pairs = self._audits.plan_step(scheduler_output.num_scheduled_tokens, loaded_blocks)
@@ -292,6 +297,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
                 describe_worker(self._vllm_config, self._kv_cache_config, self._kv_caches),
                 list_row_ranges(self.connector_worker, self._kv_caches),
                 self._worker_guard.is_model_bounded,
+                list_settings(self._vllm_config),
             )
         return self._handshake
 
