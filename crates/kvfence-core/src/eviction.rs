@@ -73,6 +73,13 @@ pub struct UseHistory {
     is_used: bool,
 }
 
+impl UseHistory {
+    /// Returns the decayed number of the block's requests, rounded.
+    pub fn count_uses(&self) -> u32 {
+        self.use_count_steps.saturating_add(128) / 256
+    }
+}
+
 /// The block that needs memory, which limits the choice of victims.
 #[derive(Clone, Copy, Debug)]
 pub enum EvictionLimit {

@@ -196,3 +196,37 @@ impl ActivityTable {
         evidence
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kvfence_core::identity::Namespace;
+
+    use super::*;
+
+    #[test]
+    fn table_stays_bounded_and_keeps_the_active_tenant() {
+        let table = ActivityTable::default();
+        let fields = BTreeMap::from_iter((0..100).map(|index| (index.to_string(), String::new())));
+        let content =
+            ReportContent::Description(IdentityDescription { fields, ..IdentityDescription::default() });
+        let mut now = Timestamp::ZERO;
+        for index in 0..2 * MAX_TENANT_COUNT as u64 {
+            now += Duration::from_millis(1);
+            for tenant in [index.to_string(), "acme".into()] {
+                let namespace =
+                    Namespace { tenant: tenant.into(), model_version: "v1".into(), block_bytes: 1 };
+                table.record_report(Report { namespace, identity_id: index, content: content.clone() }, now);
+            }
+        }
+        assert_eq!(table.count_identities("acme", "v1", now), MAX_IDENTITY_COUNT as u64);
+        assert_eq!(table.count_identities("acme", "v1", now + IDENTITY_TIMEOUT), 0);
+        let tenants = table.tenants.lock();
+        let descriptions =
+            tenants.rows.values().flat_map(|row| &row.identities).filter_map(|row| row.description.as_ref());
+        assert!(
+            descriptions.map(|entry| count_memory_bytes(&entry.0)).sum::<usize>()
+                <= MAX_DESCRIPTION_MEMORY_BYTES
+        );
+        assert!(tenants.rows.len() <= MAX_TENANT_COUNT);
+    }
+}

@@ -1,12 +1,14 @@
 //! Remembers why a sample of the removed blocks left, in order to attribute later misses of them.
 //!
-//! A limit that is larger by `x` keeps a block until `x` more bytes have been removed for that limit. The bytes between a
-//! block's removal and its miss therefore give the size that would have avoided the miss. For the maximum age, the time does.
+//! A limit that is larger by `x` keeps a block until `x` more bytes of blocks with as many uses or more have been removed
+//! for that limit. Those bytes between a block's removal and its miss therefore give the size that would have avoided the
+//! miss. For the maximum age, the time does.
 //!
 //! Samples are thinned as they age: of a generation of age `a`, one in `a` is left. So the table has about four generations'
 //! worth of samples, and still sees a miss after [`MAX_SPARE_LEVEL`] doublings of that distance.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,9 +28,14 @@ const MAX_SPARE_LEVEL: u32 = 6;
 const REPEAT_TIME: Duration = Duration::from_secs(1);
 /// This long after a purge, all samples of its tenant are removed. They are derived from tokens.
 const PURGED_SAMPLE_TIME: Duration = Duration::from_secs(900);
+/// Blocks are ranked by their uses: 1, 2, 3 to 4, and more.
+const RANK_COUNT: usize = 4;
 const CAUSE_COUNT: usize = RemovalCause::ALL.len();
 /// The fields of [`RemovalCounts`].
 const VALUE_COUNT: usize = 3 + GROWTH_FACTORS.len();
+
+/// For each rank, the bytes of that rank and higher ones.
+type RankedBytes = [f64; RANK_COUNT];
 
 /// A block that leaves memory or a drive.
 pub(super) struct Removal<'a> {
@@ -36,6 +43,7 @@ pub(super) struct Removal<'a> {
     pub(super) tenant: &'a Arc<str>,
     pub(super) cause: RemovalCause,
     pub(super) age: Duration,
+    pub(super) use_count: u32,
     pub(super) byte_count: u64,
     /// The bytes that the exceeded limit had admitted.
     pub(super) limit_bytes: u64,
@@ -49,8 +57,9 @@ struct Sample {
     removed_at: f64,
     tenant_serial: u32,
     /// The last counted miss, in wrapping units of [`REPEAT_TIME`] / 4.
-    missed_at: Option<u16>,
+    missed_at: Option<NonZeroU16>,
     cause: RemovalCause,
+    rank: u8,
     generation: u8,
     /// In its first generation, the sample stands for 2 to this power of blocks.
     level: u8,
@@ -69,7 +78,7 @@ impl Sample {
 struct CauseRow {
     totals: [f64; VALUE_COUNT],
     recent: RecentCounts<VALUE_COUNT>,
-    removed_bytes: f64,
+    removed_bytes: RankedBytes,
     /// In the unit of the cause's clock, at the last removal.
     limit: f64,
 }
@@ -106,7 +115,7 @@ pub(super) struct RemovalLog {
     tenants: BTreeMap<Arc<str>, Box<TenantRow>>,
     last_serial: u32,
     /// By cause, for all tenants.
-    removed_bytes: [f64; CAUSE_COUNT],
+    removed_bytes: [RankedBytes; CAUSE_COUNT],
     /// By tenant serial, when its samples are removed.
     erasure_times: BTreeMap<u32, Timestamp>,
 }
@@ -120,21 +129,26 @@ fn to_seconds(now: Timestamp) -> f64 {
 }
 
 fn to_ticks(now: Timestamp) -> u16 {
-    (now.duration_since(Timestamp::ZERO).as_millis() * 4 / REPEAT_TIME.as_millis()) as u16
+    (now.duration_since(Timestamp::ZERO).as_millis() * 4 / REPEAT_TIME.as_millis()) as u16 | 1
 }
 
 /// Returns what a larger limit would outlast: removed bytes of the node or of the tenant, or seconds.
-fn read_cause_clock(cause: RemovalCause, node_bytes: &[f64], row: &CauseRow, now: Timestamp) -> f64 {
+fn read_cause_clock(
+    (cause, rank): (RemovalCause, u8),
+    node_bytes: &[RankedBytes],
+    row: &CauseRow,
+    now: Timestamp,
+) -> f64 {
     match cause {
-        RemovalCause::Memory | RemovalCause::Disk => node_bytes[cause as usize],
-        RemovalCause::Quota | RemovalCause::DiskQuota => row.removed_bytes,
+        RemovalCause::Memory | RemovalCause::Disk => node_bytes[cause as usize][usize::from(rank)],
+        RemovalCause::Quota | RemovalCause::DiskQuota => row.removed_bytes[usize::from(rank)],
         RemovalCause::MaxAge | RemovalCause::Purge => to_seconds(now),
     }
 }
 
 impl RemovalLog {
     pub(super) fn record_removal(&mut self, removal: Removal, now: Timestamp) {
-        let Removal { id, tenant, cause, age, byte_count, limit_bytes, population } = removal;
+        let Removal { id, tenant, cause, age, use_count, byte_count, limit_bytes, population } = removal;
         if !self.tenants.contains_key(tenant) {
             self.add_tenant(tenant);
         }
@@ -147,9 +161,11 @@ impl RemovalLog {
         let row = &mut tenant_row.causes[cause as usize];
         row.add(std::array::from_fn(|index| [1.0, age.as_secs_f64(), 0.0][index.min(2)]), now);
         row.limit = if cause == RemovalCause::MaxAge { age.as_secs_f64() } else { limit_bytes as f64 };
-        let removed_at = read_cause_clock(cause, &self.removed_bytes, row, now);
-        row.removed_bytes += byte_count as f64;
-        self.removed_bytes[cause as usize] += byte_count as f64;
+        let rank = use_count.next_power_of_two().ilog2().min(RANK_COUNT as u32 - 1) as u8;
+        let removed_at = read_cause_clock((cause, rank), &self.removed_bytes, row, now);
+        for clocks in [&mut row.removed_bytes, &mut self.removed_bytes[cause as usize]] {
+            clocks[..=usize::from(rank)].iter_mut().for_each(|clock| *clock += byte_count as f64);
+        }
         let Some(population) = population else { return };
         let length =
             (self.max_memory_bytes / BYTES_PER_SAMPLE).clamp(GENERATION_LENGTHS.0, GENERATION_LENGTHS.1);
@@ -161,6 +177,7 @@ impl RemovalLog {
             tenant_serial: tenant_row.serial,
             missed_at: None,
             cause,
+            rank,
             generation: self.generation,
             level: level as u8,
             spare_level: spare_level.min(MAX_SPARE_LEVEL) as u8,
@@ -191,7 +208,7 @@ impl RemovalLog {
     /// Records that a read did not find the block with `id`.
     pub(super) fn record_miss(&mut self, id: BlockId, tenant: &str, now: Timestamp) {
         self.count_miss(id, tenant, now, |missed_at| {
-            missed_at.is_none_or(|time| to_ticks(now).wrapping_sub(time) >= 4)
+            missed_at.is_none_or(|time| to_ticks(now).wrapping_sub(time.get()) >= 4)
         });
     }
 
@@ -206,7 +223,7 @@ impl RemovalLog {
         id: BlockId,
         tenant: &str,
         now: Timestamp,
-        is_new: impl FnOnce(Option<u16>) -> bool,
+        is_new: impl FnOnce(Option<NonZeroU16>) -> bool,
     ) {
         let sample = self.samples.get_mut(&compute_tag(id));
         let Some(sample) = sample.filter(|sample| is_new(sample.missed_at)) else { return };
@@ -214,11 +231,12 @@ impl RemovalLog {
         else {
             return;
         };
-        sample.missed_at = Some(to_ticks(now));
+        sample.missed_at = NonZeroU16::new(to_ticks(now));
         let weight = f64::from(sample.level).exp2()
             * f64::from(sample.compute_age(self.generation).next_power_of_two());
         let row = &mut tenant_row.causes[sample.cause as usize];
-        let distance = read_cause_clock(sample.cause, &self.removed_bytes, row, now) - sample.removed_at;
+        let distance =
+            read_cause_clock((sample.cause, sample.rank), &self.removed_bytes, row, now) - sample.removed_at;
         let mut amounts = [0.0; VALUE_COUNT];
         amounts[2] = weight;
         for (amount, factor) in amounts[3..].iter_mut().zip(GROWTH_FACTORS) {
@@ -274,6 +292,7 @@ mod tests {
                 tenant: &tenant,
                 cause,
                 age,
+                use_count: 1,
                 byte_count: 1,
                 limit_bytes: HELD_COUNT,
                 population,

@@ -26,6 +26,7 @@ impl Index {
         let (population, has_receipt) =
             (tenant_bytes / partition.footprint * self.tenants.len(), self.receipts.get(id).is_some());
         self.removals.record_memory(self.total.count_held_bytes() as u64);
+        let use_count = self.blocks.get_history(id)?.count_uses();
         let block = self.remove(id)?;
         let is_evicted = matches!(cause, RemovalCause::Memory | RemovalCause::Quota);
         let has_copy = is_evicted
@@ -35,6 +36,7 @@ impl Index {
             tenant: &block.partition.namespace.tenant,
             cause,
             age: block.age_origin.load().compute_age(self.now),
+            use_count,
             byte_count: block.partition.footprint as u64,
             limit_bytes: limit_bytes as u64,
             population: (!has_copy).then_some(population as u64),
@@ -60,6 +62,8 @@ impl Index {
                 EndCause::Purge => RemovalCause::Purge,
             },
             age: ended.age_origin.compute_age(now),
+            // A drive's log keeps no use counts.
+            use_count: 1,
             byte_count: ended.record_bytes,
             limit_bytes: ended.limit_bytes,
             population: self.get(ended.id).is_none().then_some(ended.population),
