@@ -225,12 +225,11 @@ impl Decision<'_> {
         let Some(loss) = self.loss else { return };
         // A new prompt's tail is no effect of a loss.
         let counts = &summary.window.counts;
-        let early_part = counts[Total::EarlyMisses] / counts[Count::Missed(Cause::NotFound)];
+        let early_part =
+            counts[Total::EarlyMisses] / counts[Count::Missed(Cause::NotFound)].max(f64::MIN_POSITIVE);
+        let share = self.unexplained_share * early_part;
         let is_recent = loss.seconds_ago < RECENT_SECONDS;
-        if is_recent
-            || self.unexplained_share * early_part >= INFERRED_SHARE
-            || has_finding(self, LikelyCause::LostNode)
-        {
+        if is_recent || share >= INFERRED_SHARE || has_finding(self, LikelyCause::LostNode) {
             let losses = summary.lost_members.iter().filter(|loss| loss.seconds_ago < MAX_EVENT_SECONDS);
             let mut evidence = Vec::from_iter(losses.map(|loss| {
                 format!(
@@ -239,8 +238,10 @@ impl Decision<'_> {
                     format_seconds(loss.seconds_ago)
                 )
             }));
-            let share = std::mem::take(&mut self.unexplained_share);
-            evidence.push(format!("{} of the requested blocks were on it or are new.", format_share(share)));
+            evidence.push(format!(
+                "{} of the requested blocks follow a miss early in their prompt, of a block that was lost or is new.",
+                format_share(share)
+            ));
             self.add_finding(LikelyCause::LostNode, share, is_recent, evidence);
         }
     }

@@ -12,6 +12,9 @@ use crate::output::{format_percentage, format_seconds};
 
 /// The short window is used if it had this many reads at the tenant's last report.
 const MIN_READ_COUNT: f64 = 50.0;
+/// Fewer suffice if its hit rate is this much lower than the long window's. A fault can slow the engines' calls down.
+const MIN_READ_COUNT_AFTER_DROP: f64 = 4.0;
+const MIN_HIT_RATE_DROP: f64 = 0.4;
 
 /// The reads whose first missing block was in a range of positions.
 #[derive(Serialize)]
@@ -90,14 +93,19 @@ fn merge_lost_members(nodes: &[&Evidence]) -> Vec<LostMember> {
 impl Summary {
     /// `answers` has each member's name, and its evidence if it has answered.
     pub fn new(answers: &[(String, Option<Evidence>)]) -> Self {
+        let [short, long] = [0, 1].map(|window_index| Self::from_window(answers, window_index));
+        let idle_weight = (-short.idle_seconds.unwrap_or(0.0) / short.half_life.as_secs_f64()).exp2();
+        let hit_rates = short.compute_hit_rate().zip(long.compute_hit_rate());
+        let has_dropped = hit_rates.is_some_and(|(short, long)| long - short >= MIN_HIT_RATE_DROP);
+        let min_read_count = if has_dropped { MIN_READ_COUNT_AFTER_DROP } else { MIN_READ_COUNT };
+        if short.window.counts[Total::Reads] > min_read_count * idle_weight { short } else { long }
+    }
+
+    fn from_window(answers: &[(String, Option<Evidence>)], window_index: usize) -> Self {
         let nodes = Vec::from_iter(answers.iter().filter_map(|answer| answer.1.as_ref()));
         let find_minimum = |get_value: fn(&Evidence) -> Option<f64>| {
             nodes.iter().copied().filter_map(get_value).reduce(f64::min)
         };
-        let idle_seconds = find_minimum(|node| node.idle_seconds);
-        let read_count: f64 = nodes.iter().map(|node| node.windows[0].counts[Total::Reads]).sum();
-        let idle_weight = (-idle_seconds.unwrap_or(0.0) / HALF_LIVES[0].as_secs_f64()).exp2();
-        let window_index = usize::from(read_count <= MIN_READ_COUNT * idle_weight);
         let mut window = Window::default();
         nodes.iter().for_each(|node| add_window(&mut window, &node.windows[window_index]));
         let unavailable =
@@ -107,7 +115,7 @@ impl Summary {
             window,
             identities: merge_identities(&nodes, window_index),
             active_seconds: nodes.iter().filter_map(|node| node.active_seconds).fold(0.0, f64::max),
-            idle_seconds,
+            idle_seconds: find_minimum(|node| node.idle_seconds),
             purge_seconds_ago: find_minimum(|node| node.purge_seconds_ago),
             member_count: answers.len(),
             unavailable_nodes: unavailable.map(|answer| answer.0.clone()).collect(),

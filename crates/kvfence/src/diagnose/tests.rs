@@ -219,3 +219,10 @@ fn short_window_decides_unless_it_has_few_reads() {
     scenario.0.windows[0] = Scenario::new().add_reads(1.0, 36, Cause::NotFound).0.windows[0].clone();
     scenario.expect_cause(LikelyCause::SmallQuota);
 }
+
+#[test]
+fn few_reads_show_a_sudden_drop() {
+    let mut scenario = Scenario::new().add_hits();
+    scenario.0.windows[0] = Scenario::new().add_reads(2.0, 3, Cause::Deadline).0.windows[0].clone();
+    scenario.expect_cause(LikelyCause::SlowLink);
+}
