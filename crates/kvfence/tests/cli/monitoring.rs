@@ -4,10 +4,14 @@ use std::fs::{self, File};
 use std::process::Command;
 use std::time::Duration;
 
+use kvfence_client::ClientConfig;
 use kvfence_local::{ClusterConfig, LocalCluster, Process, fetch_page};
 use serde_json::{Value, json};
 
-use crate::support::{create_cluster_config, expect_success, run_under_load, wait_until, write_file};
+use crate::support::{
+    create_client, create_cluster_config, derive_keys, expect_success, run_under_load, store_blocks,
+    wait_until, write_file,
+};
 use crate::tokens::Fixture;
 
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
@@ -54,7 +58,10 @@ fn alert_rules_pass_their_tests() {
 fn every_dashboard_query_and_alert_selector_has_data_under_load() {
     // `/tmp` may lack `O_DIRECT`.
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let config = create_cluster_config(3, "--link-rate=100Gbit/s --default-tenant-quota=64MiB");
+    let config = create_cluster_config(
+        3,
+        "--link-rate=100Gbit/s --default-tenant-quota=64MiB --tenant-quota=limited=64KiB",
+    );
     let disk = Some((directory.path().into(), 128 << 20));
     let cluster = LocalCluster::start(ClusterConfig { disk, ..config }).unwrap();
     let targets: Vec<_> = cluster.nodes.iter().map(|node| &node.admin_address).collect();
@@ -93,6 +100,17 @@ fn every_dashboard_query_and_alert_selector_has_data_under_load() {
     let address = read_address().unwrap();
     wait_until("Prometheus has scraped all nodes", || query_values(&address, "sum(up)") == [4.0]);
 
+    // The load has no removal and no prefill, and a rate needs an increase after the first scrape.
+    let client =
+        create_client(ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(cluster.get_seeds()) });
+    wait_until("Prometheus has seen removals", || {
+        for keys in ["v1", "v2"].map(|model_version| derive_keys("limited", model_version)) {
+            client.lookup(&keys, crate::support::TIMEOUT);
+            store_blocks(&client, &keys);
+            client.report_prefill(keys.identity(), 1000, Duration::from_millis(100));
+        }
+        !query_values(&address, "rate(kvfence_tenant_removed_blocks_total[1m]) > 0").is_empty()
+    });
     let report = run_under_load(cluster.get_seeds(), Duration::from_secs(4), || {});
     wait_until("Prometheus has counted every hit", || {
         query_values(&address, r#"sum(kvfence_get_blocks_total{result="hit"})"#)[0]
