@@ -97,11 +97,13 @@ pub enum Total {
     PrefillTokens,
     /// The time of that computation, times the number of GPUs that shared it.
     PrefillMicroseconds,
-    /// The payload that nodes delivered to restores.
-    TransferBytes,
-    /// The duration of the restores that received payload or met their deadline.
+    /// The duration of the restores that received payload.
     TransferMicroseconds,
-    /// The payload that restores lacked at their deadline.
+    /// The duration of the restores that met their deadline.
+    CutMicroseconds,
+    /// The payload that those had received.
+    CutBytes,
+    /// The payload that they lacked.
     LateBytes,
 }
 

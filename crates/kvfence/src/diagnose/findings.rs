@@ -149,13 +149,13 @@ pub fn describe_depth(summary: &Summary) -> Option<String> {
 pub fn describe_transfers(summary: &Summary) -> Option<String> {
     let counts = &summary.window.counts;
     let format_rate = |byte_count: f64| {
-        ByteSize((byte_count / counts[Total::TransferMicroseconds] * 1e6) as u64).display().si().to_string()
+        ByteSize((byte_count / counts[Total::CutMicroseconds] * 1e6) as u64).display().si().to_string()
     };
-    (counts[Total::TransferMicroseconds] > 0.0).then(|| {
+    (counts[Total::CutMicroseconds] > 0.0).then(|| {
         format!(
-            "A restore receives {}/s on average. Ending in the same time with all blocks takes up to {}/s.",
-            format_rate(counts[Total::TransferBytes]),
-            format_rate(counts[Total::TransferBytes] + counts[Total::LateBytes]),
+            "The restores that met their deadline received {}/s of usable blocks. All their blocks would have needed {}/s.",
+            format_rate(counts[Total::CutBytes]),
+            format_rate(counts[Total::CutBytes] + counts[Total::LateBytes]),
         )
     })
 }

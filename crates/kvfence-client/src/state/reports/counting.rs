@@ -81,13 +81,13 @@ pub(super) fn count_call(counts: &mut Counts<u64>, request: &CallRequest, outcom
             counts[Total::RestoreBlocks] += block_count;
             counts[Total::RestoreHits] += hit_count;
             counts[Total::HostCacheHits] += cached_count;
-            let late_count = if end_cause == Some(Cause::Deadline) { missed_count } else { 0 };
-            if hit_count > cached_count || late_count > 0 {
+            let duration = to_microseconds(now.duration_since(request.started_at));
+            counts[Total::TransferMicroseconds] += if hit_count > cached_count { duration } else { 0 };
+            if end_cause == Some(Cause::Deadline) {
                 let block_bytes = request.keys.identity().block_bytes() as u64;
-                counts[Total::TransferBytes] += (hit_count - cached_count) * block_bytes;
-                counts[Total::LateBytes] += late_count * block_bytes;
-                counts[Total::TransferMicroseconds] +=
-                    to_microseconds(now.duration_since(request.started_at));
+                counts[Total::CutMicroseconds] += duration;
+                counts[Total::CutBytes] += (hit_count - cached_count) * block_bytes;
+                counts[Total::LateBytes] += missed_count * block_bytes;
             }
         }
     }
