@@ -153,7 +153,7 @@ pub fn describe_transfers(summary: &Summary) -> Option<String> {
     };
     (counts[Total::CutMicroseconds] > 0.0).then(|| {
         format!(
-            "The restores that met their deadline received {}/s of usable blocks. All their blocks would have needed {}/s.",
+            "The restores that were cut at their deadline received {}/s of usable blocks. All their blocks would have needed {}/s.",
             format_rate(counts[Total::CutBytes]),
             format_rate(counts[Total::CutBytes] + counts[Total::LateBytes]),
         )

@@ -103,13 +103,16 @@ fn every_dashboard_query_and_alert_selector_has_data_under_load() {
     // The load has no removal and no prefill, and a rate needs an increase after the first scrape.
     let client =
         create_client(ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(cluster.get_seeds()) });
+    let (identity, mut token) = (derive_keys("limited", "v1").identity().clone(), 0);
     wait_until("Prometheus has seen removals", || {
-        for keys in ["v1", "v2"].map(|model_version| derive_keys("limited", model_version)) {
-            client.lookup(&keys, crate::support::TIMEOUT);
-            store_blocks(&client, &keys);
-            client.report_prefill(keys.identity(), 1000, Duration::from_millis(100));
-        }
-        !query_values(&address, "rate(kvfence_tenant_removed_blocks_total[1m]) > 0").is_empty()
+        token += 1;
+        let keys = identity.derive_keys(&vec![token; 16 * identity.block_tokens()]).unwrap();
+        client.lookup(&keys, crate::support::TIMEOUT);
+        store_blocks(&client, &keys);
+        client.report_prefill(&identity, 1000, Duration::from_millis(100));
+        ["tenant_removed_blocks", "prefix_requested_blocks"]
+            .iter()
+            .all(|name| !query_values(&address, &format!("rate(kvfence_{name}_total[1m]) > 0")).is_empty())
     });
     let report = run_under_load(cluster.get_seeds(), Duration::from_secs(4), || {});
     wait_until("Prometheus has counted every hit", || {
