@@ -32,4 +32,4 @@ From 561acd9, on three cores of a machine with a load average over 100 and a vir
 - A process with one core needs 32 s to fill 384 MiB of host cache with blocks of 32 KiB, and 7 s with 2 MiB.
 
 On b847eab1, 16 of the scenarios ran again, and 15 passed. In `cache_isolation`, one of 1,899 samples of `du` was 332 KiB above the host cache's 24 MiB, where the check allows 64 KiB.
-`du` reads the files one after another, so it may have counted memory that moved between two of them. The cause was not determined.
+`du` reads the files one after another, so it may have counted memory that moved between two of them. Reading later found [a real cause](bugs/host-cache-huge-page-size.md).

@@ -50,6 +50,6 @@ block, so that a scan closes it, took sticky conversations from 0.750 to 0.632 a
 
 With three other seeds, the highest load of `sticky-conversations` was 4.00, 3.71 and 4.25 times memcached's.
 
-## Not built
+## Stores
 
-A host's own stores are not cached, so each turn fetches the previous turn's blocks, and about 0.78 is the limit. Caching them needs the commit id, which the reply to a commit lacks, and costs a copy of every stored block.
+A host's own stores were not cached, so each turn fetched the previous turn's blocks, and about 0.78 was the limit. [They are now](host-cache-stores.md).
