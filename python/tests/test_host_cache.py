@@ -30,9 +30,9 @@ def list_sources(client, keys, expected):
     return [block.source for block in outcome.blocks]
 
 
-def store_and_cache(client, identity):
+def store_and_cache(client, identity, writer=None):
     keys, state = identity.derive_keys(list(range(256 * BLOCK_COUNT))), os.urandom(BLOCK_COUNT * BLOCK_BYTES)
-    assert client.store(keys, state).statuses == ["committed"] * BLOCK_COUNT
+    assert (writer or client).store(keys, state).statuses == ["committed"] * BLOCK_COUNT
     assert list_sources(client, keys, state) == ["node"] * BLOCK_COUNT
     wait_until(lambda: list_sources(client, keys, state) == ["host_cache"] * BLOCK_COUNT)
     return keys, state
@@ -56,7 +56,9 @@ def test_purged_and_rewritten_blocks_do_not_come_from_the_cache(cluster, create_
             [find_executable(), "purge", "--seeds", cluster.seeds[0], "--tenant", tenant], check=True
         )
         assert client.restore(keys, bytearray(len(state))).statuses[0] == "miss"
-        store_and_cache(client, identity)
+        # The reader itself would keep its new blocks, because it has restored the earlier ones.
+        with create_client(host_cache_bytes=0) as writer:
+            store_and_cache(client, identity, writer)
 
 
 def test_cache_follows_the_tenants_of_a_replaced_token_file(identity, tmp_path):
