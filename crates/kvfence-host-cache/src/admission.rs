@@ -43,6 +43,11 @@ impl Admission {
         }
     }
 
+    /// Whether half of the process's buffers are in use, so that later blocks need this one to be published now.
+    pub fn is_urgent(&self) -> bool {
+        self.directory.is_inherited() || self.directory.backlog.is_half_full()
+    }
+
     /// Has the cache's thread insert the block, if all of it was written. Call it only for an accepted hit.
     pub fn publish(mut self) {
         let is_complete = |(_, buffer): &mut (_, Buffer)| buffer.bytes.len() == self.written_bytes;
@@ -74,14 +79,14 @@ impl StoredCopy {
         }
     }
 
-    /// Has the cache's thread insert the block. Call it only if the node with `epoch` has made these bytes `commit`, in
+    /// Returns the admission of the block. Call it only if the node with `epoch` has made these bytes `commit`, in
     /// answer to a request that was sent at `sent_at`.
-    pub fn publish_commit(mut self, epoch: Epoch, commit: &Commit, sent_at: Timestamp) {
+    pub fn confirm_commit(mut self, epoch: Epoch, commit: &Commit, sent_at: Timestamp) -> Admission {
         if let Some((Candidate { record, .. }, _)) = &mut self.0.block {
             let (label, popularity) = (record.label.replace_epoch(&epoch), record.popularity);
             *record =
                 Record { label, commit_id: commit.id.0, popularity, ..record.apply_answer(commit, sent_at) };
         }
-        self.0.publish();
+        self.0
     }
 }

@@ -118,6 +118,14 @@ impl Backlog {
         buffer.ok().map(|bytes| Buffer { bytes, hash })
     }
 
+    /// Whether half of the buffers are in use. It assumes that they have equal sizes.
+    pub(crate) fn is_half_full(&self) -> bool {
+        let state = self.state.lock();
+        let used_count = state.labels.len();
+        let used_bytes = state.buffer_bytes * used_count / (used_count + state.spare_buffers.len()).max(1);
+        used_bytes >= self.max_buffer_bytes / 2 || used_count >= MAX_JOB_COUNT / 2
+    }
+
     pub(crate) fn release_buffer(&self, buffer: Buffer) {
         let now = Instant::now();
         let mut state = self.state.lock();

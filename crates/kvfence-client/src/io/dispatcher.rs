@@ -198,9 +198,12 @@ impl Dispatcher {
                 (connection, Command::Upload { context: self.calls.get(&call)?.clone(), index, reservation })
             }
             Action::CacheStored { call, index, evidence, commit } => {
-                let copy = self.calls.get(&call)?.stored_copies.take(index)?;
-                let publish = move || copy.publish_commit(evidence.grant.epoch, &commit, evidence.sent_at);
-                return Some(Effect::Followup(Box::new(publish)));
+                let context = self.calls.get(&call)?.clone();
+                let copy = context.stored_copies.take(index)?;
+                let admission = copy.confirm_commit(evidence.grant.epoch, &commit, evidence.sent_at);
+                return Some(Effect::Followup(Box::new(move || {
+                    context.stored_copies.schedule_admission(admission)
+                })));
             }
             Action::CheckCached { call, .. } | Action::ReadCached { call, .. } => {
                 return Some(Effect::Other(action, self.calls.get(&call).cloned()));
