@@ -10,6 +10,9 @@ use crate::config::LookupMode;
 use crate::outcome::{BlockSource, Operation, Outcome, Reason};
 use crate::state::action::CallRequest;
 
+/// The most blocks of a store whose reasons are read.
+const MAX_VISITED_BLOCKS: usize = 1024;
+
 /// Returns `None` if the block is in the cache, or another writer is storing it.
 fn find_cause(reason: Reason) -> Option<Cause> {
     Some(match reason {
@@ -61,9 +64,13 @@ pub(super) fn count_call(counts: &mut Counts<u64>, request: &CallRequest, outcom
     match request.operation {
         Operation::Store => {
             counts[Total::StoreBlocks] += block_count;
-            let causes =
-                outcome.blocks[outcome.prefix_blocks..].iter().filter_map(|block| find_cause(block.reason));
-            return causes.for_each(|cause| counts[Count::Unstored(cause)] += 1);
+            // The call's deadline leaves no time to visit a million blocks, so each visited one stands for a step.
+            let step = (missed_count as usize).div_ceil(MAX_VISITED_BLOCKS).max(1);
+            for blocks in outcome.blocks[outcome.prefix_blocks..].chunks(step) {
+                find_cause(blocks[0].reason)
+                    .inspect(|&cause| counts[Count::Unstored(cause)] += blocks.len() as u64);
+            }
+            return;
         }
         Operation::Lookup if request.lookup_mode == LookupMode::Unreported => {
             return end_cause
