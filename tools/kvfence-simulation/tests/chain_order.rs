@@ -266,6 +266,41 @@ fn long_round_trip_leaves_the_link_full() {
     }
 }
 
+/// Returns the first two calls of a client for 96 blocks of 2 MiB, with a round trip of `round_trip`.
+fn run_distant_calls(operation: Operation, round_trip: Duration, link: Link) -> [CallRecord; 2] {
+    let mut fixture = Fixture::start(0, 2 * MIB, Link { delay: round_trip / 2, ..link });
+    [0, 1].map(|index| {
+        let keys = fixture.prepare_chain(operation, index, 96);
+        let record = fixture.run_call(operation, &keys, 2 * SECOND);
+        fixture.cluster.world.run_for(SECOND);
+        record
+    })
+}
+
+/// Slow start takes 9 round trips for the first 2 blocks of each run. All runs at once take 18 to 27.
+#[test]
+fn slow_starts_of_the_runs_overlap_on_a_fast_link() {
+    let link = Link { has_slow_start: true, ..Link::from_gigabits(25.0) };
+    for (operation, round_trip) in
+        [(Restore, 5 * MILLISECOND), (Restore, 20 * MILLISECOND), (Store, 20 * MILLISECOND)]
+    {
+        let records = run_distant_calls(operation, round_trip, link);
+        for (record, max_round_trip_count) in records.iter().zip([50, 30]) {
+            assert!(
+                record.successful_blocks == 96 && record.latency < round_trip * max_round_trip_count,
+                "{round_trip:?}: {records:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn long_round_trip_keeps_the_prefix_on_a_full_link() {
+    for round_trip in [5 * MILLISECOND, 20 * MILLISECOND] {
+        check_shape(2 * MIB, Link { delay: round_trip / 2, ..Link::from_gigabits(1.0) }, (1, 96, 96));
+    }
+}
+
 #[test]
 fn new_client_finds_that_a_long_chain_is_present_within_few_round_trips() {
     let mut fixture =

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
+use super::peak_rate::{Delivery, PeakRate};
+
 /// The time that payload should wait for the link. It outlasts a thread's wait for a core, and delays little.
 pub(super) const QUEUE_TIME: Duration = Duration::from_millis(50);
 /// The rate before the first round, which can multiply it by [`QUEUE_TIME`] over [`MIN_SAMPLE_TIME`].
@@ -14,6 +16,12 @@ const INITIAL_BYTES_PER_SECOND: f64 = 10e6;
 const MIN_BYTES_PER_SECOND: f64 = 1e3;
 /// A traffic shaper lets an idle link send about this much at once.
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(2);
+/// The window may cover this many times the link's longest idle time in a round, since the last sign of a queue.
+const GROWTH_FACTOR: u32 = 4;
+/// TCP's slow start and the socket buffers let a run take about this many round trips on an idle link.
+const MAX_GROWTH_ROUND_TRIP_COUNT: u32 = 24;
+/// A round trip of this many times the shortest one shows a queue.
+const QUEUE_FACTOR: f64 = 1.5;
 
 #[derive(Default)]
 struct Round {
@@ -27,6 +35,7 @@ struct Round {
     released_bytes: usize,
     delivered_bytes: usize,
     node_delay: Duration,
+    has_queue: bool,
 }
 
 pub(super) struct LinkRate {
@@ -38,6 +47,10 @@ pub(super) struct LinkRate {
     /// The shortest one since the window was last empty, which has none of the window's own queue.
     round_trip: Duration,
     is_round_trip_outdated: bool,
+    /// The shortest one since the client's start.
+    min_round_trip: Duration,
+    growth_time: Duration,
+    peak_rate: PeakRate,
     round: Round,
 }
 
@@ -49,6 +62,9 @@ impl Default for LinkRate {
             stream_bytes_per_second: None,
             round_trip: Duration::ZERO,
             is_round_trip_outdated: true,
+            min_round_trip: Duration::MAX,
+            growth_time: Duration::ZERO,
+            peak_rate: PeakRate::default(),
             round: Round::default(),
         }
     }
@@ -67,6 +83,11 @@ impl LinkRate {
         self.round_trip
     }
 
+    /// Returns the time that the window may cover because round trips, and not the link, have limited a round.
+    pub(super) fn growth_time(&self) -> Duration {
+        self.growth_time
+    }
+
     /// Returns how many nodes must transfer at once to reach the rate, or 0 while it is assumed.
     pub(super) fn count_needed_streams(&self) -> f64 {
         self.stream_bytes_per_second
@@ -74,15 +95,29 @@ impl LinkRate {
             .map_or(0.0, |rate| (self.bytes_per_second / rate).max(1.0))
     }
 
-    /// Records the time that a block without payload would be in flight.
-    pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
+    /// Records the time that a block without payload would be in flight. Unless `is_node_idle`, it may have waited
+    /// for other payload on its own connection.
+    pub(super) fn record_round_trip(&mut self, round_trip: Duration, is_node_idle: bool) {
         if std::mem::take(&mut self.is_round_trip_outdated) || round_trip < self.round_trip {
             self.round_trip = round_trip;
         }
+        self.min_round_trip = self.min_round_trip.min(round_trip);
+        if is_node_idle && round_trip > self.min_round_trip.mul_f64(QUEUE_FACTOR) {
+            (self.round.has_queue, self.growth_time) = (true, Duration::ZERO);
+        }
     }
 
-    /// Records that a block was transferred within `elapsed`, which includes a round trip.
-    pub(super) fn record_block(&mut self, byte_count: usize, elapsed: Duration) {
+    fn compute_max_growth_time(&self) -> Duration {
+        self.min_round_trip.saturating_mul(MAX_GROWTH_ROUND_TRIP_COUNT)
+    }
+
+    pub(super) fn record_block(&mut self, delivery: Delivery) {
+        let Delivery { byte_count, elapsed, .. } = delivery;
+        // With a short round trip, a thread's wait for a core would make blocks arrive in bursts.
+        if !self.round.has_queue && self.compute_max_growth_time() > QUEUE_TIME {
+            let rate = self.peak_rate.record_block(delivery, self.min_round_trip);
+            self.bytes_per_second = self.bytes_per_second.max(rate);
+        }
         self.round.delivered_bytes += byte_count;
         let rate = byte_count as f64 / elapsed.saturating_sub(self.round_trip).as_secs_f64();
         self.stream_bytes_per_second = Some(self.stream_bytes_per_second.unwrap_or(0.0).max(rate));
@@ -100,6 +135,7 @@ impl LinkRate {
             self.is_round_trip_outdated |= byte_count > 0;
             return self.start_round(byte_count, None, node_delay, now);
         }
+        let max_time = self.compute_max_growth_time();
         let round = &mut self.round;
         round.released_bytes += previous_bytes.saturating_sub(byte_count);
         round.max_in_flight_bytes = round.max_in_flight_bytes.max(byte_count);
@@ -122,6 +158,11 @@ impl LinkRate {
             let min_rate = compute_rate(previous_bytes + round.delivered_bytes, previous_time + time);
             self.bytes_per_second = self.bytes_per_second.max(min_rate);
             self.is_measured = true;
+            if !round.has_queue && round.delivered_bytes > 0 {
+                let busy_time = Duration::from_secs_f64(round.delivered_bytes as f64 / self.bytes_per_second);
+                self.growth_time =
+                    (elapsed.saturating_sub(busy_time) * GROWTH_FACTOR).max(self.growth_time).min(max_time);
+            }
             let previous = (time, round.delivered_bytes);
             self.start_round(byte_count, Some(previous), node_delay, now);
         }

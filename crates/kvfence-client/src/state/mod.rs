@@ -12,7 +12,7 @@
 //! | `ring` | Which ring is current, which members may hold a block, and which ring existed at a past time |
 //! | `pool` | Which connection carries a request, when it is silent, and when it is replaced |
 //! | `health` | Whether calls avoid a node, and when it is pinged. That never changes a block's candidates. |
-//! | `window`, `link_rate`, `link_peers` | Which blocks of which calls may use the client's link |
+//! | `window`, `link_rate`, `peak_rate`, `link_peers` | Which blocks of which calls may use the client's link |
 //! | `restore` | Whom a restore or lookup asks, and where its prefix ends |
 //! | `store` | Where a store reserves, and whether and with which age it commits |
 //!
@@ -28,6 +28,7 @@ mod health;
 mod link_peers;
 mod link_rate;
 mod machine;
+mod peak_rate;
 mod pool;
 mod reports;
 mod restore;

@@ -13,6 +13,7 @@ use kvfence_core::time::Timestamp;
 use super::action::{CallId, NodeId};
 use super::link_peers::{LinkPeers, Progress};
 use super::link_rate::{LinkRate, QUEUE_TIME};
+use super::peak_rate::Delivery;
 
 /// The least payload in flight, which the clients on a link divide.
 const MIN_WINDOW_BYTES: f64 = (256 << 10) as f64;
@@ -147,10 +148,9 @@ impl Window {
         Duration::from_secs_f64(self.in_flight_bytes as f64 / self.rate.bytes_per_second())
     }
 
-    /// See [`LinkRate::record_block`].
-    pub(super) fn record_block(&mut self, byte_count: usize, elapsed: Duration) {
-        self.rate.record_block(byte_count, elapsed);
-        self.peers.record_block(byte_count);
+    pub(super) fn record_block(&mut self, delivery: Delivery) {
+        self.rate.record_block(delivery);
+        self.peers.record_block(delivery.byte_count);
     }
 
     pub(super) fn has_long_transfer(&self, now: Timestamp) -> bool {
@@ -292,8 +292,11 @@ impl Window {
         let run_bytes = demand.run_length as f64 * block_bytes;
         let rate = self.peers.limit_rate(self.rate.bytes_per_second());
         let run_time = (self.rate.count_needed_streams() + 1.0) * run_bytes / rate;
-        let full_time = run_time.max(self.compute_fill_time());
-        let time = full_time.min(REMAINING_TIME_SHARE * remaining_time + round_trip);
+        let (growth_time, safe_time) =
+            (self.rate.growth_time().as_secs_f64(), REMAINING_TIME_SHARE * remaining_time);
+        let full_time = run_time.max(self.compute_fill_time()).max(growth_time);
+        // A link without a queue is faster than the measured rate, so it needs half of the margin.
+        let time = full_time.min(safe_time + round_trip.max(safe_time.min(growth_time / 2.0)));
         // Blocks that their nodes already have measure no rate, but each grant of them costs a round trip.
         let round_count = (REMAINING_TIME_SHARE * remaining_time / round_trip).max(1.0);
         let skipped_count = (demand.waiting_count as f64 / round_count).min(demand.skipped_count as f64);

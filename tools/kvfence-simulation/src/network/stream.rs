@@ -1,7 +1,7 @@
 //! Connections: two ordered byte streams over links with a rate, a delay and loss.
 //!
 //! Each direction of a link is one first-in first-out queue. A stream has a fixed window in place of congestion
-//! control. A lost packet stops its stream for a round trip, or for a retransmission timeout if no later packet
+//! control, which it reaches at once unless a link has slow start. A lost packet stops its stream for a round trip, or for a retransmission timeout if no later packet
 //! reveals the loss or the retransmission is lost too. The kernel of a paused host keeps working.
 
 use std::collections::VecDeque;
@@ -20,6 +20,9 @@ const SEGMENT_SECONDS: f64 = 1e-3;
 /// The window has this many segments beyond the bandwidth-delay product, up to the socket's buffer.
 const WINDOW_SEGMENT_COUNT: u64 = 4;
 const MAX_WINDOW_BYTES: u64 = 4 << 20;
+/// Slow start begins with this window, also after this time without a segment.
+const INITIAL_WINDOW_BYTES: u64 = 10 * PACKET_BYTES;
+const SLOW_START_IDLE_TIME: Duration = Duration::from_millis(200);
 /// The minimum that kvfence sets on its sockets, and the limit of its doubling.
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_BACKOFF_EXPONENT: u8 = 6;
@@ -33,6 +36,8 @@ pub struct Link {
     pub delay: Duration,
     /// The probability that a packet is lost.
     pub loss: f64,
+    /// Whether the window of a new or idle stream doubles with each round trip.
+    pub has_slow_start: bool,
 }
 
 impl Link {
@@ -42,6 +47,7 @@ impl Link {
             bytes_per_second: gigabits_per_second * 1e9 / 8.0,
             delay: Duration::from_micros(25),
             loss: 0.0,
+            has_slow_start: false,
         }
     }
 
@@ -62,6 +68,8 @@ pub struct Stream {
     pub acknowledged_bytes: u64,
     /// The end of the last payload.
     pub payload_end: u64,
+    /// The offset at which the last slow start began.
+    slow_start_offset: u64,
     last_arrival_at: Duration,
     retransmission_count: u8,
     is_held: bool,
@@ -69,6 +77,17 @@ pub struct Stream {
     has_recovered: bool,
     is_writer_waiting: bool,
     is_closed: bool,
+}
+
+impl Stream {
+    /// Returns the bytes that slow start allows to send at `now`.
+    fn compute_slow_start_room(&mut self, now: Duration) -> u64 {
+        if self.acknowledged_bytes == self.sent_bytes && now > self.last_arrival_at + SLOW_START_IDLE_TIME {
+            self.slow_start_offset = self.sent_bytes;
+        }
+        let window_bytes = INITIAL_WINDOW_BYTES + self.acknowledged_bytes - self.slow_start_offset;
+        window_bytes.saturating_sub(self.sent_bytes - self.acknowledged_bytes)
+    }
 }
 
 pub(super) struct Connection {
@@ -192,9 +211,13 @@ impl Network {
         let window_bytes = WINDOW_SEGMENT_COUNT * segment_bytes + (2.0 * rate * delay.as_secs_f64()) as u64;
         let loss = (own_link.loss + peer_link.loss + self.noise.loss).min(1.0);
         let is_cut = self.is_cut(hosts[0], hosts[1]) || self.is_cut(hosts[1], hosts[0]);
+        let now = self.now;
         loop {
             let stream = self.find_stream(socket).expect("the connection exists");
-            let byte_count = segment_bytes.min(stream.written_bytes - stream.sent_bytes);
+            let mut byte_count = segment_bytes.min(stream.written_bytes - stream.sent_bytes);
+            if own_link.has_slow_start || peer_link.has_slow_start {
+                byte_count = byte_count.min(stream.compute_slow_start_room(now));
+            }
             let is_window_full =
                 stream.sent_bytes - stream.acknowledged_bytes >= window_bytes.min(MAX_WINDOW_BYTES);
             if stream.is_held || byte_count == 0 || is_window_full {

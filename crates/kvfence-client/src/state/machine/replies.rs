@@ -13,6 +13,7 @@ use crate::state::action::{Action, ConnectionId, NodeId, RingOffer};
 use crate::state::answers::{Decision, check_answer, renew_answer};
 use crate::state::context::{Failure, Recovery, Responder};
 use crate::state::health::{Cause, Verdict};
+use crate::state::peak_rate::Delivery;
 use crate::state::pool::{Answer, Get, Pending, SentRequest};
 use crate::state::store::Reserved;
 
@@ -68,7 +69,13 @@ impl State {
                 return None;
             };
             let sent_at = *sent_at;
-            state.context.download_window.record_block(get.block_bytes, now.duration_since(sent_at));
+            let (byte_count, elapsed) = (get.block_bytes, now.duration_since(sent_at));
+            state.context.download_window.record_block(Delivery {
+                connection: id,
+                byte_count,
+                elapsed,
+                ended_at: now,
+            });
             let evidence = state.create_evidence(node, sent_at, grant);
             let (call, index) = state.context.pool.get_table(id).take_block(request_id, position)?;
             state.update_restore(call, |restore, context| {
@@ -126,7 +133,8 @@ impl State {
         }
         if let Reply::Probed { wait, .. } | Reply::Admitted { wait, .. } = &mut reply {
             let round_trip = self.record_round_trip(origin);
-            self.context.download_window.rate.record_round_trip(round_trip);
+            let is_node_idle = self.context.pool.count_download_bytes(node) <= request_bytes;
+            self.context.download_window.rate.record_round_trip(round_trip, is_node_idle);
             self.context.health.record_reply(node, round_trip, *wait, &mut self.context.timers, now);
             *wait = self.context.subtract_own_wait(node, *wait, request_bytes);
         }
@@ -244,8 +252,9 @@ impl State {
                 Reply::Reserved { grant, accepted_count, outcomes, last_purge, has_max_age },
             ) => {
                 let round_trip = self.context.pool.record_round_trip(connection, sent_at, self.context.now);
+                let is_node_idle = self.context.pool.is_idle(responder.node);
                 // A block takes one round trip for its reserve, and one for its commit.
-                self.context.upload_window.rate.record_round_trip(2 * round_trip);
+                self.context.upload_window.rate.record_round_trip(2 * round_trip, is_node_idle);
                 let (evidence, accepted_count) =
                     (self.create_evidence(responder.node, sent_at, grant), accepted_count as usize);
                 let reserved = Reserved { evidence, accepted_count, outcomes, last_purge, has_max_age };
@@ -264,8 +273,14 @@ impl State {
                 });
                 let evidence = self.create_evidence(responder.node, sent_at, grant);
                 self.update_call(call, |call, context| {
-                    let elapsed = context.now.duration_since(reserved_at);
-                    context.upload_window.record_block(call.blocks().block_bytes(), elapsed);
+                    let (byte_count, ended_at) = (call.blocks().block_bytes(), context.now);
+                    let elapsed = ended_at.duration_since(reserved_at);
+                    context.upload_window.record_block(Delivery {
+                        connection,
+                        byte_count,
+                        elapsed,
+                        ended_at,
+                    });
                     let decision = check_answer(call.blocks(), index, answer, &evidence, context);
                     if let (Decision::Accepted(Reason::Ok), Some(commit)) = (&decision, commit)
                         && context.settings.has_host_cache

@@ -231,6 +231,11 @@ impl ConnectionPool {
         self.iter_tables(node).map(RequestTable::download_bytes).sum()
     }
 
+    /// Whether no request to the node is unanswered, and no upload is running.
+    pub(super) fn is_idle(&self, node: NodeId) -> bool {
+        self.iter_tables(node).all(RequestTable::is_idle)
+    }
+
     /// Whether the node has all its connections, and each expects payload.
     pub(super) fn are_all_receiving(&self, node: NodeId) -> bool {
         self.nodes[&node].connections.len() >= self.get_connection_limit()

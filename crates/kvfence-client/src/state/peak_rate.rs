@@ -1,0 +1,66 @@
+//! Measures a link's rate over the time of one block.
+//!
+//! With a long round trip, TCP's slow start leaves the link idle for most of a round, so a round's mean is far too low.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+use super::action::ConnectionId;
+
+const MAX_BLOCK_COUNT: usize = 64;
+
+/// A block that has arrived.
+#[derive(Clone, Copy)]
+pub(super) struct Delivery {
+    pub(super) connection: ConnectionId,
+    pub(super) byte_count: usize,
+    /// The time since its request, or for a store since its reservation.
+    pub(super) elapsed: Duration,
+    pub(super) ended_at: Timestamp,
+}
+
+/// The last deliveries. The `elapsed` of each begins at the end of the one before it on its connection.
+#[derive(Default)]
+pub(super) struct PeakRate(VecDeque<Delivery>);
+
+impl PeakRate {
+    /// Returns the link's rate during the transfer of `delivery`, or in the last `min_time` if that is longer. Each
+    /// block counts as if it had arrived at an even rate.
+    pub(super) fn record_block(&mut self, mut delivery: Delivery, min_time: Duration) -> f64 {
+        let now = delivery.ended_at;
+        if let Some(previous) = self.0.iter().rfind(|other| other.connection == delivery.connection) {
+            delivery.elapsed = delivery.elapsed.min(now.duration_since(previous.ended_at));
+        }
+        if self.0.len() == MAX_BLOCK_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back(delivery);
+        let time = delivery.elapsed.max(min_time);
+        let count_bytes = |other: &Delivery| {
+            let overlap = time.saturating_sub(now.duration_since(other.ended_at));
+            other.byte_count as f64
+                * if overlap.is_zero() { 0.0 } else { overlap.div_duration_f64(other.elapsed).min(1.0) }
+        };
+        self.0.iter().map(count_bytes).sum::<f64>() / time.as_secs_f64()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_counts_the_overlapping_part_of_each_block() {
+        let mut peak_rate = PeakRate::default();
+        // Each block has 1,000 bytes, and was requested at time 0.
+        let rates = [(0, 10), (0, 12), (1, 20), (0, 22), (0, 22)].map(|(id, seconds)| {
+            let elapsed = Duration::from_secs(seconds);
+            let (connection, ended_at) = (ConnectionId(id), Timestamp::ZERO + elapsed);
+            let delivery = Delivery { connection, byte_count: 1000, elapsed, ended_at };
+            peak_rate.record_block(delivery, Duration::from_secs(2)).round()
+        });
+        assert_eq!(rates, [100.0, 500.0, 150.0, 140.0, 600.0]);
+    }
+}
