@@ -63,6 +63,21 @@ Against 67673e6, alternately, on 4 cores of a busy machine. The new build also h
 
 The hit rates were equal. A new client's first call waits for its first blocks before it sends the rest.
 
+### Where the link is not the bottleneck
+
+`links --systems memcached,kvfence-uncached --warmup 10s --loads 1 --no-search`, scaled down, on 16 cores. The last column is a build whose window and limit for each node are infinite.
+With the last two seeds it also sent no probes, and no get waited for an earlier block's location.
+
+| Seed | memcached: p50, p99 in ms | kvfence | Without the window |
+|---|---|---|---|
+| 501 | 14, 33 | 22, 58 | 22, 59 |
+| 502 | 15, 34 | 23, 59 | 23, 55 |
+| 503 | 14, 33 | 21, 46 | 21, 47 |
+
+So the window causes none of the gap. At a tenth of the load the medians are 13 and 15 ms, which points to the queueing of whole runs at the nodes.
+
+With hundreds of waiting calls of small blocks, the search for a grant ran for every block and took 45% of a client's CPU time. After a search in vain, the next one now waits 4 µs for each call.
+
 ## Limit
 
 Requests are never taken back. If the rate falls to less than a third, and two runs take longer than the timeout at the new rate, the first call afterwards has two runs advancing together.

@@ -45,3 +45,30 @@ the choice between hosts to the operator. This link has no loss and an unbounded
 
 These figures include the shared block list and the larger initial receive window of [data-path.md](data-path.md), whose
 separate effects on a link were not measured. One block now takes one round trip plus its transfer time.
+
+## A round trip of 20 ms
+
+With [the window](chain-order.md), a restore of 96 blocks of 2 MiB took 840 to 970 ms or was cut, against about 430 ms before. The assumed 10 MB/s of a new client was not the main cause.
+Each run is on another connection, whose slow start takes 9 round trips for the first block. The window saw a slow link and grew by one run in each such round, so the slow starts ran one after another.
+
+**The limit.** A socket sends at most 4 MiB in a round trip. One cold run takes 13 round trips (262 ms), and a node with three runs 21 (420 ms). A client that keeps its prefix on a slow link cannot request
+all runs before it has seen a rate, which takes the first 9 round trips. So the limit is about 420 ms, and 600 ms for a client's first call.
+
+The simulation's links now have an optional slow start. These are the first five stores on 25 Gbit/s, in ms; a number in parentheses is the prefix of a call that its timeout of 1 s cut.
+
+| Variant | Stores | On 1 Gbit/s, which carries 59 blocks |
+|---|---|---|
+| Before | (40), (72), 952, (91), (88) | 24 to 40 |
+| No window | 350, 353, 507, 423, 433 | 6 to 50 |
+| The window grows fourfold in a round without a queue | (40), 952, 789, 974, 931 | 32 to 40 |
+| Only a round trip to an idle node can show a queue | (40), 811, 506, 426, 425 | 31 to 44 |
+| The same, and twice the remaining time in flight | (64), 630, 508, 426, 426 | 17 to 50, and 4 to 19 of 24 on 0.4 Gbit/s. Rejected. |
+| **The fourth row, with the rate measured over single blocks** | 767, 353, 507, 427, 426 | 37 to 47 |
+
+Growth by four times a round's *duration* then overshot on a full link, and a node was suspected. It is now four times the link's *idle* time in that round.
+
+MEASURED
+
+**What remains.** In the simulation a cold run takes 262 ms as a store, but 304 to 700 ms as a restore. The likely cause is the node's send window, which takes the wait in slow start for a queue.
+So restores gain less there: 679 to 868 ms from the second call on, against 496 to 749 without a window, and the first one is still cut.
+`net.ipv4.tcp_slow_start_after_idle=0` on nodes and engines removes the slow starts after the first.
