@@ -67,7 +67,14 @@ The simulation's links now have an optional slow start. These are the first five
 
 Growth by four times a round's *duration* then overshot on a full link, and a node was suspected. It is now four times the link's *idle* time in that round.
 
-MEASURED
+Real processes, in `links --engine-link 2MiB --divisor 1 --nodes 8 --round-trip 20ms` on 25 Gbit/s, patched for 96 blocks and Reno, and without slow start after idle. Single streams
+stall on that testbed, also without a window; the cause was not found.
+
+| | First restore, ms | Later restores | First store | Later stores |
+|---|---|---|---|---|
+| Before, one run | (79) | 906, 713, (69) | (17) | (17), (32), (61) |
+| Now, three runs | 760 to 956 | 513 to 777 | 712, 898, (57) | 489 to 657, and once (3) |
+| No window, alternately with those | 384 to 522 | 545 to 788, and once (36) | 635, 776, (20) | 737 to 1,000, and three of six cut |
 
 **What remains.** In the simulation a cold run takes 262 ms as a store, but 304 to 700 ms as a restore. The likely cause is the node's send window, which takes the wait in slow start for a queue.
 So restores gain less there: 679 to 868 ms from the second call on, against 496 to 749 without a window, and the first one is still cut.

@@ -43,6 +43,13 @@ In the simulation, the shortest prefix over what the link can carry, in six roun
 | 8 x 2 MiB, 6 Gbit/s | 0.89-0.94 | 0.94-0.96 |
 | 4 x 40 MiB, 25 Gbit/s | 0.91 | 0.91 |
 
+Real clients, in `links --engine-link 10MiB,40MiB --divisor 1 --nodes 4 --hosts 1 --host-gbit 10 --node-memory 2GiB --threads 1`, gave 0.95 to 0.99 for 4 and 8 shards in three runs, with one exception of 0.59.
+In that run the link stayed busy long after the deadlines of single clients too, probably with [link trials](link-statements.md).
+
+Eight Python processes on 2 Gbit/s had 0.95 to 0.98, and 0.67 to 0.84 without the file. When one was stopped or killed during the call, the other seven took the whole link, within one block of each other.
+
+Equal progress has one cost: all clients have an incomplete block at the deadline. Four separate engines with 7 blocks of 40 MiB each kept 0.72 to 0.95 together.
+
 It also ended the rounds in which four separate engines lost their prefixes, because no share falls during a call any more.
 
 ## A wrong guess
