@@ -52,6 +52,18 @@ Equal progress has one cost: all clients have an incomplete block at the deadlin
 
 It also ended the rounds in which four separate engines lost their prefixes, because no share falls during a call any more.
 
+## Cost where the nodes are the bottleneck
+
+`links --nodes 12 --systems kvfence-uncached --warmup 10s --loads 1,2,3 --no-search`, scaled down, with seeds 601 and 602, on 8 cores. Without the file, clients still try each exchange.
+
+| Load | With the file: p50, p99 in ms | Without it | Hit rates |
+|---|---|---|---|
+| 1 | 22, 69 and 22, 51 | 23, 70 and 22, 51 | Equal |
+| 2 | 122, 246 and 63, 128 | 120, 251 and 61, 126 | Equal |
+| 3, an overload | 281, 365 and 285, 352 | 270, 336 and 272, 346 | 0.661 and 0.688, against 0.662 and 0.694 |
+
+A client could leave its peers when a node announces a wait. That was not built, because one busy node would then let a shard run ahead.
+
 ## A wrong guess
 
 New clients with 10 Mbit/s each kept a fifth of their first call, and the assumed rate of 10 MB/s was blamed. The first window of 500 KB was harmless. But the floor in runs divided that *assumed* rate by the
