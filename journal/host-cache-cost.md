@@ -22,6 +22,16 @@ Each cell has the model's hit rate and the replacements in 300 s, for 8,192 slot
 | **1/4** | 0.673, 1,105 | 0.670, 55 | 0.280, 53 | 0.590, 11,059 |
 | 1/3 | 0.672, 880 | 0.670, 127 | 0.280, 217 | 0.588, 10,526 |
 
+**Result.** `kvfence-bench compare --system kvfence --measure read --host-cache SIZE`, over the mean of a run without a cache before and after it. Three seeds, on AMD EPYC cores.
+
+| | Cache of a quarter of the working set | Cache of twice the working set, filling |
+|---|---|---|
+| Before, 32 idle cores | 0.93, 0.93, 0.93 | 0.93, 0.90, 0.91 |
+| After, alternating with it, but before [the window's fix](host-cache-stores.md#hit-rates) | 0.97, 0.89, 0.90 | 0.96, 0.94, 0.96 |
+| With that fix, on 16 cores of a busy machine and half the sizes | 1.04, 0.91, 1.06 | 1.19, 1.34, 1.27 |
+
+In the last row, two runs without a cache differ by up to 30%. On the 32 cores, a hit saves little over loopback, and the thread's one core is 3% of the machine.
+
 ## Small blocks
 
 Milliseconds of CPU time in each second of `links --nodes 6 --workload sticky-conversations --loads 4`, with blocks of 32 KiB, in two alternating runs. Nodes, clients and the generator took about 1,450 together.
