@@ -178,6 +178,13 @@ impl Health {
         self.round_trip_seconds.compute_median(id).is_some_and(|usual| excess.as_secs_f64() > usual)
     }
 
+    /// Adds a round trip to the baseline, unless the node's breaker is open. Such pings would soon be all of it.
+    pub(super) fn record_round_trip(&mut self, id: NodeId, round_trip: Duration, now: Timestamp) {
+        if self.is_closed(id) {
+            self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
+        }
+    }
+
     /// Returns what a ping shows.
     pub(super) fn judge_ping(
         &mut self,
@@ -186,10 +193,7 @@ impl Health {
         min_round_trip: Duration,
         now: Timestamp,
     ) -> Verdict {
-        // The pings of open breakers would soon be all of the baseline.
-        if self.is_closed(id) {
-            self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
-        }
+        self.record_round_trip(id, round_trip, now);
         // A queue that shrinks as clients leave a slow link is no recovery, and its node may not know the rate yet.
         let is_queue_draining = self.find_cause(id) == Some(Cause::Degraded(Verdict::Late))
             && round_trip > min_round_trip + self.late_threshold / RECOVERY_DIVISOR;

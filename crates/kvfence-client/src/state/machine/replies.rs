@@ -297,6 +297,11 @@ impl State {
                 self.apply_pong(origin, has_lease)
             }
             (Pending::Ping, _) => self.apply_pong(origin, true),
+            // A client that has made no call has no other round trips to judge a recovered link's pings by.
+            (Pending::LinkRate, _) => {
+                let now = self.context.now;
+                self.context.health.record_round_trip(responder.node, now.duration_since(sent_at), now)
+            }
             (Pending::Ring { attempt_id }, reply) => {
                 let offer = match reply {
                     Reply::Ring { ring, grant } => Ok(RingOffer::new(ring, grant, sent_at, self.context.now)),
