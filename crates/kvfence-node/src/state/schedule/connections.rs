@@ -79,12 +79,8 @@ impl Scheduler {
             queue.transfers.iter().for_each(|_| self.shares.remove_transfer(queue.share));
         }
         flow.state = FlowState::Inactive;
-        if let (byte_count, Some(SentGrant { position: Some(position), granted_at, requested_at, .. })) =
-            flow.acknowledge(0)
-            && self.link_queue.record_wait(position, granted_at, now)
-            && let Some(requested_at) = requested_at
-        {
-            self.monitor.record_abandoned_get(byte_count, now.duration_since(requested_at), now);
+        if let (_, Some(SentGrant { position: Some(position), granted_at, .. })) = flow.acknowledge(0) {
+            self.link_queue.record_wait(position, granted_at, now);
         }
         self.update_flow(connection, now);
         self.release_thread(connection);

@@ -80,11 +80,6 @@ struct Period {
 }
 
 impl Period {
-    fn add_get(&mut self, byte_count: u64, age: Duration) {
-        self.get_bytes += byte_count;
-        self.age_seconds += byte_count as f64 * age.as_secs_f64();
-    }
-
     /// Returns whether the gets were late; `None` if there were none.
     fn is_late(&self) -> Option<bool> {
         let max_age = LATE_AGE + self.min_latency?.min(MAX_ROUND_TRIP) * SLOW_START_ROUND_TRIPS;
@@ -172,7 +167,8 @@ impl LinkMonitor {
         period.min_latency = Some(period.min_latency.map_or(latency, |minimum| minimum.min(latency)));
         if let Some(age) = age {
             episode.get_bytes += byte_count;
-            period.add_get(byte_count, age);
+            period.get_bytes += byte_count;
+            period.age_seconds += byte_count as f64 * age.as_secs_f64();
         }
         if episode.byte_count >= MAX_BURST_BYTES {
             let rate = episode.compute_rate(now);
@@ -182,15 +178,9 @@ impl LinkMonitor {
         if now >= episode.started_at + PERIOD {
             self.finish_episode(std::mem::replace(episode, Episode::new(now)), now);
         }
-        self.finish_period_if_due();
-    }
-
-    /// Records that a client has closed its connection while `byte_count` bytes of a get of this `age` waited for the link.
-    /// Where one packet takes longer than the stall timeout, only a shaper's burst is ever acknowledged.
-    pub(super) fn record_abandoned_get(&mut self, byte_count: u64, age: Duration, now: Timestamp) {
-        self.advance_time(now);
-        self.period.add_get(byte_count, age);
-        self.finish_period_if_due();
+        if self.period.sending_time >= PERIOD {
+            self.finish_period();
+        }
     }
 
     /// Raises or removes the limit if the link has carried `rate`.
@@ -201,10 +191,7 @@ impl LinkMonitor {
         }
     }
 
-    fn finish_period_if_due(&mut self) {
-        if self.period.sending_time < PERIOD {
-            return;
-        }
+    fn finish_period(&mut self) {
         let period = std::mem::take(&mut self.period);
         let mean_rate = period.byte_count as f64 / period.sending_time.as_secs_f64();
         // A traffic shaper saves its burst while the link is idle.

@@ -130,20 +130,13 @@ impl LinkQueue {
     }
 
     /// Records that the grant at `position` was in flight until `now`. If the queue has held it for longer than the
-    /// maximum delay, the window shrinks to the link's rate in that time. Returns whether it has.
-    pub(super) fn record_wait(
-        &mut self,
-        position: QueuePosition,
-        granted_at: Timestamp,
-        now: Timestamp,
-    ) -> bool {
+    /// maximum delay, the window shrinks to the link's rate in that time.
+    pub(super) fn record_wait(&mut self, position: QueuePosition, granted_at: Timestamp, now: Timestamp) {
         let (wait, max_delay) = (now.duration_since(granted_at), self.compute_max_delay());
-        let is_late = position.end_offset > self.departed_offset && wait > max_delay;
-        if is_late {
+        if position.end_offset > self.departed_offset && wait > max_delay {
             let rate = (self.delivered_bytes - position.delivered_bytes) as f64 / wait.as_secs_f64();
             let window_bytes = (rate * max_delay.as_secs_f64()) as u64;
             self.window_bytes = Some(window_bytes.min(self.window_bytes.unwrap_or(u64::MAX)));
         }
-        is_late
     }
 }
