@@ -58,8 +58,35 @@ lost an epoch: the first grants kept the queue over 1 s for 6 s. The first two r
 
 On a client link of 40 Mbit/s beside a faster host, trials left restores 0.41 of the link while a node without a limit still sent zeros, and now leave over 0.85 (simulated).
 
+Eight further runs with four more seeds passed on the final bound: no lost epoch, and the last failed restore was 0.4 to 1.2 s after the repair.
+
+## Wrong guesses
+
+| Finding | Cause | Change |
+|---|---|---|
+| A restore over a round trip of 80 ms took 2.58 s instead of 2.42 s | The maximum delay had 1.5 round trips, and a client's window queues three at its own link | Four round trips |
+| One of 400 clients closed its breaker during a delay of 100 ms | Trials raised the limit, and that client had made no call, so no ping could be late | The replies of link checks enter the baseline |
+| At 244 kB/s in both directions, clients kept meeting the node | The guess was that they abandon their gets before those count as late. Two ways to count them shortened nothing. | None. The first is the commit "Count abandoned gets as late". The queue was on the incoming side. |
+
+## A slow link against a crash
+
+Scaled down by 64, on four cores, one run for each of the seeds 1, 2 and 3. The fault begins at 4 s:
+`kvfence-bench links --systems kvfence --loads --no-search --nodes 8 --process-per-host --node-memory 32GiB --warmup 15s --timeline 24s --compute-time-per-block 12ms --reference skip --fault limit=1.25@4s:1`.
+
+| Fault | Longest restore from 5 s after it on, ms | Computation in the whole run, GPU s |
+|---|---|---|
+| `kill@4s:1` | 55, 60, 65 | 306.7, 310.1, 327.9 |
+| A twentieth of the rate | 57, 62, 64 | 309.0, 311.2, 324.8 |
+| A two-hundredth, which is 244 kB/s (seeds 2 and 3) | 1,004, 241 | 313.9, 327.0 |
+
+The simulation still shows more recomputation than for a crash (16 nodes, 12 s, no host caches): 121 GPU s at a twentieth and 130 at 1 MB/s, against 108. With periods of 70 ms instead of 200 ms it was 115 and 126.
+So no faster detection closes the gap: a crash resets its connections at once, and a slow link has to delay gets before anything shows it. Over 90 s with 8 nodes the excess is 2 and 5%.
+Only using the link's remaining rate could offset it, by moving its hottest blocks to their substitutes. That was not built.
+
 ## Limits
 
+- **Nothing bounds the incoming queue.** With 244 kB/s in both directions it held up to 1.8 s, and the node lost its epoch in both runs whose logs were read. Uploads and the node's own pulls from substitutes
+  use that direction, and their shares were not measured. The node would have to grant reservations and pull blocks at its incoming rate.
 - The payload that sockets have taken within the first 100 ms of a slow link is beyond the node's control. If the queue holds over about 4 s of it, the node loses its epoch, as behind any other traffic.
   At 100 kB/s that is three connections with large gets.
 - After payload has been late, the window grows by a quarter in each round trip. From two segments to 4 MiB that takes 33 round trips.
