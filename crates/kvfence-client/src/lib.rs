@@ -22,6 +22,8 @@
 
 mod access;
 pub mod admin;
+#[doc(hidden)]
+pub mod bindings;
 mod borrowing;
 mod callbacks;
 mod client;

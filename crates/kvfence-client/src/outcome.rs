@@ -10,7 +10,8 @@ use kvfence_core::message::{Refusal, Rejection};
 use kvfence_core::ring::Member;
 use kvfence_net::{HandshakeRefusal, NetError};
 
-/// Defines an enum whose variants have a fixed name in results and metrics.
+/// Defines an enum whose variants have a fixed name in results and metrics. The C library numbers statuses and reasons
+/// by their index, so a new variant goes last.
 macro_rules! define_named_enum {
     ($(#[$meta:meta])* $type:ident { $($(#[$variant_meta:meta])* $variant:ident = $name:literal,)* }) => {
         $(#[$meta])*
@@ -19,6 +20,10 @@ macro_rules! define_named_enum {
         pub enum $type { $($(#[$variant_meta])* $variant,)* }
 
         impl $type {
+            /// Every name with a trailing NUL, in the order of the variants.
+            #[doc(hidden)]
+            pub const C_NAMES: &[&str] = &[$(concat!($name, "\0"),)*];
+
             /// Returns the name that results and metrics use.
             pub fn as_str(self) -> &'static str {
                 match self { $(Self::$variant => $name,)* }

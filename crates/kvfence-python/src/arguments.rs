@@ -4,14 +4,13 @@ use std::any::type_name;
 use std::fmt::Display;
 use std::time::Duration;
 
+use kvfence_client::bindings::MAX_TIMEOUT;
 use pyo3::buffer::{Element, PyUntypedBuffer};
 use pyo3::exceptions::{PyNotImplementedError, PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyByteArray, PyBytes, PyList, PyMemoryView, PySequence, PyString};
 
 use crate::finalization::{call_function, import_module};
-
-const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 pub(crate) fn create_value_error(error: impl Display) -> PyErr {
     PyValueError::new_err(error.to_string())

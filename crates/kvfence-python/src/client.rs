@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use kvfence_client::bindings::{MAX_CONNECTIONS_PER_NODE, MAX_THREAD_COUNT, check_seeds};
 use kvfence_client::metrics::{encode_registry, list_series};
 use kvfence_client::{CallOptions, ClientConfig, ClientTls, LookupMode, Reason, Status, Token, TokenFile};
 use kvfence_core::identity::check_range;
@@ -30,9 +31,6 @@ use crate::session::Session;
 
 /// `lookup` submits about this many blocks at a time over all shards, because each block delays the end of its call.
 const LOOKUP_BATCH_BLOCKS: usize = 1 << 18;
-
-const MAX_THREAD_COUNT: usize = 256;
-const MAX_CONNECTIONS_PER_NODE: usize = 64;
 
 /// A thread-safe client. It starts even if the cluster is down, and reconnects after `fork`.
 #[pyclass(module = "kvfence", frozen, weakref)]
@@ -243,7 +241,7 @@ impl Client {
         host_cache_directory: Option<PathBuf>,
         reports_served_tokens: bool,
     ) -> PyResult<Self> {
-        check_seeds(&seeds)?;
+        check_seeds(&seeds).map_err(create_value_error)?;
         if tls_server_name.is_some() && tls_authority_file.is_none() {
             return Err(create_value_error("tls_server_name requires tls_authority_file"));
         }
@@ -551,20 +549,6 @@ impl Client {
 }
 
 /// Refuses addresses that can never work. The client would report them as an unavailable cluster.
-fn check_seeds(seeds: &[String]) -> PyResult<()> {
-    let is_address = |seed: &str| {
-        seed.rsplit_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && !host.contains([',', '/', ' ']) && port.parse::<u16>().is_ok()
-        })
-    };
-    if seeds.is_empty() || !seeds.iter().all(|seed| is_address(seed)) {
-        return Err(create_value_error(format!(
-            "seeds is {seeds:?}; expected a list of HOST:PORT addresses"
-        )));
-    }
-    Ok(())
-}
-
 fn parse_lookup_mode(mode: &str) -> PyResult<LookupMode> {
     match mode {
         "reported" => Ok(LookupMode::Reported),

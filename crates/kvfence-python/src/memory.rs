@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kvfence_client::bindings::find_overlap;
 use kvfence_client::stream::Slot;
 use kvfence_client::{Destination, Segment, Source};
 use pyo3::prelude::*;
@@ -95,10 +96,7 @@ impl Segments {
 
     fn from_ranges(exports: Arc<Exports>, ranges: Vec<Range<usize>>) -> Self {
         let byte_count = ranges.iter().map(Range::len).fold(0, usize::saturating_add);
-        let mut sorted: Vec<_> = ranges.iter().filter(|range| !range.is_empty()).cloned().collect();
-        sorted.sort_by_key(|range| range.start);
-        let overlap_address =
-            sorted.windows(2).find(|pair| pair[0].end > pair[1].start).map(|pair| pair[1].start);
+        let overlap_address = find_overlap(ranges.iter().cloned());
         Self { exports, ranges: ranges.into(), overlap_address, byte_count }
     }
 
