@@ -56,6 +56,8 @@ int main(int argument_count, char **arguments) try {
     client_options.size = sizeof client_options;
     client_options.seeds = arguments[1];
     client_options.token = std::getenv("KVFENCE_TOKEN");
+    // This program fails on any miss, so it waits for a slow node. An engine keeps the default.
+    client_options.stall_timeout_us = 5'000'000;
     auto client = create_handle(kvfence_client_free, kvfence_client_create, &client_options);
 
     KvfenceIdentityOptions fields{};

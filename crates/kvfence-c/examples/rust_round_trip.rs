@@ -12,7 +12,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let (block_bytes, block_count, prompt_count): (usize, usize, usize) =
         (block_bytes.parse()?, block_count.parse()?, prompt_count.parse()?);
-    let client = Client::new(ClientConfig::new([seed]))?;
+    let client =
+        Client::new(ClientConfig { stall_timeout: Duration::from_secs(5), ..ClientConfig::new([seed]) })?;
     let identity = Identity::builder("acme", "m-2027-01", "fp8-tp1").block_bytes(block_bytes).build()?;
     let (timeout, random) = (Duration::from_secs(10), RandomState::new());
     let mut tokens = vec![0; block_count * identity.block_tokens()];
