@@ -27,6 +27,14 @@ fn a_chain_loses_its_deepest_blocks_first() {
 }
 
 #[test]
+fn another_victim_is_found_behind_spared_blocks_of_the_same_class() {
+    let mut policy = HitDensityPolicy::default();
+    (0..8).for_each(|id| policy.insert(id, 2 << 20, PutContext::default()));
+    assert_eq!(policy.select_other_victim(None, |id| id < 2), Some(2));
+    assert_eq!(policy.select_other_victim(None, |_| true), None);
+}
+
+#[test]
 fn blocks_without_reuse_go_oldest_first() {
     let mut policy = create_default_policy();
     for id in 0..5000 {

@@ -214,6 +214,20 @@ fn drives_get_runs_in_proportion_to_their_size() {
 }
 
 #[test]
+fn a_record_of_several_pages_is_spared_once_it_has_begun_however_long_the_queue() {
+    let mut fixture = Fixture::new(create_config(4, 4096));
+    let mut blocks = [0, 1].map(|number| Block::new("a", number));
+    for block in &mut blocks {
+        block.namespace.block_bytes = 2 * crate::layout::PAGE_BYTES;
+        fixture.offer(block);
+    }
+    let _job = fixture.start_write(0).unwrap();
+    let hasher = crate::block::IdHasher::new(fixture.state.get_config().seed, &blocks[0].namespace);
+    let is_spared = |block: Block| fixture.state.is_write_imminent(hasher.compute_id(&block.key), 0);
+    assert_eq!(blocks.map(is_spared), [true, false]);
+}
+
+#[test]
 fn a_listing_has_each_readable_block_with_its_idle_time() {
     let mut fixture = Fixture::new(create_config(8, 2));
     fixture.store_blocks("a", 0..5);
