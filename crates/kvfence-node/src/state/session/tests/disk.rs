@@ -298,13 +298,16 @@ fn burst_reads_each_block_once_and_first_blocks_first() {
 #[test]
 fn later_duplicate_finds_the_blocks_of_a_running_burst_in_memory() {
     let mut fixture = Fixture::new();
-    for number in 200..200 + 4 * MEMORY_BLOCKS {
-        fixture.put_block(number);
+    let used_numbers = 200..200 + MEMORY_BLOCKS - 3;
+    fixture.evict_all();
+    used_numbers.clone().for_each(|number| fixture.put_block(number));
+    // The policy learns that these blocks are reused, and that new ones are not.
+    for number in 300..300 + 8 * MEMORY_BLOCKS {
         fixture.run_writes();
-        for recent in (200..=number).rev().take(MEMORY_BLOCKS as usize / 2) {
-            fixture.probe_block(recent, Purpose::Restore);
-        }
+        used_numbers.clone().for_each(|number| _ = fixture.probe_block(number, Purpose::Restore));
+        fixture.put_block(number);
     }
+    fixture.run_writes();
     fixture.send_get(1, 0..8);
     for index in 0..6 {
         fixture.finish_read(fixture.begin_read().unwrap());
