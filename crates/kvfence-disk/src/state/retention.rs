@@ -19,20 +19,13 @@ const DECAY: f64 = 1.0 - 1.0 / 64.0;
 /// A tenant enters [`Stream::Long`] above this multiple of the mean late uses for each byte written, and leaves it
 /// below the mean.
 const LONG_STREAM_FACTOR: f64 = 1.5;
-/// Equal tenants lose by unequal lifetimes. So all stay short unless their late uses vary this many times as much as
-/// chance explains.
-const MIN_VARIANCE_RATIO: f64 = 3.0;
 
-/// The counts decay.
+/// Both counts decay.
 #[derive(Default)]
 struct TenantHistory {
     stream: Stream,
     written_bytes: f64,
     late_use_bytes: f64,
-    /// The sum of the squares of each review's late uses. One long prompt makes many at once.
-    late_use_variance: f64,
-    /// The late uses since the last review.
-    new_late_use_bytes: f64,
 }
 
 pub(super) struct Retention {
@@ -77,37 +70,16 @@ impl Retention {
             && (segment_count / 4 + 1..=segment_count / 2).contains(&idle_segment_count)
             && let Some(history) = self.tenants.get_mut(&compute_hash(self.seed, tenant))
         {
-            history.new_late_use_bytes += record_bytes as f64;
+            history.late_use_bytes += record_bytes as f64;
         }
-    }
-
-    fn sum_histories(&self, get_value: impl Fn(&TenantHistory) -> f64) -> f64 {
-        self.tenants.values().map(get_value).sum()
-    }
-
-    /// Whether the tenants' late uses are further from `mean` for each byte written than chance explains. The evidence of
-    /// all tenants is pooled, because one with few sessions never has enough of its own.
-    fn do_tenants_differ(&self, mean: f64) -> bool {
-        let written_bytes = self.sum_histories(|history| history.written_bytes);
-        let observed_variance =
-            self.sum_histories(|history| (history.late_use_bytes - mean * history.written_bytes).powi(2));
-        let chance_variance = self.sum_histories(|history| history.late_use_variance)
-            * (1.0 - self.sum_histories(|history| (history.written_bytes / written_bytes).powi(2)));
-        observed_variance > MIN_VARIANCE_RATIO * chance_variance
     }
 
     fn review_streams(&mut self) {
-        for history in self.tenants.values_mut() {
-            let new_bytes = std::mem::take(&mut history.new_late_use_bytes);
-            history.late_use_bytes += new_bytes;
-            history.late_use_variance = history.late_use_variance * DECAY * DECAY + new_bytes * new_bytes;
-        }
-        let mean = self.sum_histories(|history| history.late_use_bytes)
-            / self.sum_histories(|history| history.written_bytes);
-        let do_tenants_differ = self.do_tenants_differ(mean);
+        let sum = |get_bytes: fn(&TenantHistory) -> f64| self.tenants.values().map(get_bytes).sum::<f64>();
+        let mean = sum(|history| history.late_use_bytes) / sum(|history| history.written_bytes);
         self.tenants.retain(|_, history| {
             let factor = if history.stream == Stream::Long { 1.0 } else { LONG_STREAM_FACTOR };
-            let is_long = do_tenants_differ && history.late_use_bytes > factor * mean * history.written_bytes;
+            let is_long = history.late_use_bytes > factor * mean * history.written_bytes;
             history.stream = if is_long { Stream::Long } else { Stream::Short };
             history.written_bytes *= DECAY;
             history.late_use_bytes *= DECAY;

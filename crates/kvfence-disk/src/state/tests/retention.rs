@@ -32,17 +32,6 @@ fn the_tenant_with_late_uses_keeps_its_records_twice_as_long_and_a_change_is_fol
 }
 
 #[test]
-fn one_long_prompt_is_no_evidence_that_tenants_differ() {
-    let (fixture, step) = (&mut Fixture::new(create_config(SEGMENT_COUNT, BLOCKS_PER_SEGMENT)), &mut 0);
-    run_fills(fixture, step, 2, "nobody");
-    for number in (*step - STEPS_PER_FILL / 3..).take(10) {
-        fixture.state.record_use(Block::new("a", number).name(), false);
-    }
-    let counts = run_fills(fixture, step, 3, "nobody");
-    assert!(counts[0].abs_diff(counts[1]) <= BLOCKS_PER_SEGMENT as usize, "{counts:?}");
-}
-
-#[test]
 fn the_head_of_a_stream_without_writes_is_reclaimed() {
     let (fixture, step) = (&mut Fixture::new(create_config(SEGMENT_COUNT, BLOCKS_PER_SEGMENT)), &mut 0);
     run_fills(fixture, step, 4, "a");
