@@ -43,3 +43,9 @@ The first measurement saw no absence at all, because the drain moved exactly the
 ## The absence at full size
 
 With 64 GiB of memory and 4 million entries, on 32 idle AMD EPYC cores and a virtual disk, `measure_restart` gave an absence of 10.1, 9.3 and 8.4 s, and readiness after 14.8, 14.1 and 13.2 s.
+
+## A rolling restart
+
+`measure_disk_retention.py rolling-restart` restarted 48 real nodes in 804 s, at a twentieth of the peak, in real time, on 2 shared cores and a virtual disk. It has no drain, because one would move all of so small a disk.
+All 48 kept their disks, and the run's amplification was 1.101 for 960 s, which adds 0.0011 to a day's. That is less than the design's simulated 0.007, which had other traffic; the difference was not explained.
+An earlier run had 1.140 for 720 s, but its load ended before the last restarts.

@@ -39,7 +39,10 @@ One simulated node behind an LRU memory, 12 hours at a 48th of the rate, with th
 - Up to three segments are empty on average, so a small file now has 60 to 120 and not 16. The price is that only a file of 4 GiB takes blocks of 64 MiB.
 - A test of significance for the long stream (27360cba) is a real trade-off, on four nodes. With 0, 1, 1.4 and 2 standard deviations, `agents` (seed 401) had 1.046, 1.053, 1.059 and 1.072,
   and the public agent sessions, as four equal tenants, had 1.035, 1.037, 1.020 and 1.020. It was removed, because tenants with few sessions would never pass it.
-  So equal tenants are 0.026 above LRU, where one stream has 0.011. Evidence that is pooled over similar tenants is the next thing to try.
+  So equal tenants are 0.026 above LRU, where one stream has 0.011.
+- Evidence that is pooled over all tenants (the commit "Lengthen retention only if the tenants differ by more than chance") is a smaller trade-off, and was removed too. On three new random
+  placements of the 739 sessions in 22 hours, it took the distance to LRU from 0.010, 0.015 and 0.011 to 0.002, 0.006 and 0.005. But `agents` went from 1.046 and 1.028 to 1.047 and 1.032, and has no margin.
+  A variant that weighs all tenants equally cost only 0.001, but many idle tenants would hide a difference from it. The placement with 0.026 was not available.
 
 ## Real nodes
 
@@ -68,5 +71,4 @@ Five runs of the manual's command side by side, each on 6 AMD EPYC cores, sharin
 | Seed 7101 beside single-use tenants, whose misses are in the denominator | 1.028 | 2.6% | 129 | 14.2 |
 | Seed 7101, memcached with extstore | 2.45 | 17% timed out | 39,846 | 46.8 |
 
-Only the run without refusals met 1.05. A time compression of 60 asks each node for the request rate of many, so the cost of a small read from disk decides. That cost is the next thing to fix:
-about 200 µs and 19 context switches under contention, where 16 readers and the I/O threads share two locks. memcached was saturated too, so its row shows no difference between the policies.
+Only the run without refusals met 1.05. A time compression of 60 asks each node for the request rate of many, so the cost of a small read from disk decides. [Batches](disk-batches.md) have since cut that cost. memcached was saturated too, so its row shows no difference between the policies.
