@@ -40,9 +40,9 @@ One simulated node behind an LRU memory, 12 hours at a 48th of the rate, with th
 - A test of significance for the long stream (27360cba) is a real trade-off, on four nodes. With 0, 1, 1.4 and 2 standard deviations, `agents` (seed 401) had 1.046, 1.053, 1.059 and 1.072,
   and the public agent sessions, as four equal tenants, had 1.035, 1.037, 1.020 and 1.020. It was removed, because tenants with few sessions would never pass it.
   So equal tenants are 0.026 above LRU, where one stream has 0.011.
-- Evidence that is pooled over all tenants (the commit "Lengthen retention only if the tenants differ by more than chance") is a smaller trade-off, and was removed too. On three new random
-  placements of the 739 sessions in 22 hours, it took the distance to LRU from 0.010, 0.015 and 0.011 to 0.002, 0.006 and 0.005. But `agents` went from 1.046 and 1.028 to 1.047 and 1.032, and has no margin.
-  A variant that weighs all tenants equally cost only 0.001, but many idle tenants would hide a difference from it. The placement with 0.026 was not available.
+- Evidence that is pooled over all tenants (the commit "Lengthen retention only if the tenants differ by more than chance") has the same trade-off, and was removed too. On three new random
+  placements of the 739 sessions in 22 hours, it took the distance to LRU from 0.010, 0.015 and 0.011 to 0.002, 0.006 and 0.005. But `agents` went from 1.046, 1.028 and 1.054 (seeds 401, 402 and 7103) to 1.047, 1.032 and 1.074, and has no margin.
+  A variant that weighs all tenants equally cost 0.001 on the first two seeds, but many idle tenants would hide a difference from it. The placement with 0.026 was not available.
 
 ## Real nodes
 
