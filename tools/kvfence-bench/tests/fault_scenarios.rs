@@ -1,5 +1,6 @@
 //! The short form of every fault scenario, and the load-only mode.
 
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -71,13 +72,30 @@ define_scenario_tests! {
     writer_faults: "writer-faults",
 }
 
+/// Starts three nodes that log each received block to a file in `directory`.
+fn start_logged_cluster(directory: &Path, node_arguments: &[&str]) -> LocalCluster {
+    let mut config = ClusterConfig::new(find_kvfence_executable().unwrap(), 3, 32 << 20);
+    let arguments = ["--member-timeout=2s", "--log-format=json"].iter().chain(node_arguments);
+    (config.threads_per_node, config.node_arguments) =
+        (Some(1), arguments.map(|&flag| flag.into()).collect());
+    (config.log_filter, config.log_directory) = ("info,moves=trace".into(), Some(directory.into()));
+    LocalCluster::start(config).unwrap()
+}
+
+/// Checks the histories in `directory` with the logs of the nodes at `node_indexes`, and returns the JSON output.
+fn check_history(directory: &Path, node_indexes: &[usize]) -> serde_json::Value {
+    let logs = node_indexes.iter().map(|index| directory.join(format!("cache-{index}.log")));
+    let flags = logs.map(|path| format!("--node-logs={}", path.display()));
+    let output = create_command().args(flags).args(["--json", "--check"]).arg(directory).output().unwrap();
+    let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(result["passed"], output.status.success(), "{result}");
+    result
+}
+
 #[test]
 fn histories_of_load_only_processes_are_checked_together() {
-    let mut config = ClusterConfig::new(find_kvfence_executable().unwrap(), 3, 32 << 20);
-    (config.threads_per_node, config.node_arguments) =
-        (Some(1), ["--member-timeout=2s", "--tenant-max-age=expiring=2s"].map(String::from).into());
-    let mut cluster = LocalCluster::start(config).unwrap();
     let directory = tempfile::tempdir().unwrap();
+    let mut cluster = start_logged_cluster(directory.path(), &["--tenant-max-age=expiring=2s"]);
     let cache_directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let loads = ["first", "second"].map(|name| {
         let mut command = create_command();
@@ -90,12 +108,12 @@ fn histories_of_load_only_processes_are_checked_together() {
     cluster.pause_node(0).unwrap();
     assert_eq!(loads.map(|mut load| load.wait().unwrap().success()), [true; 2]);
 
-    let output = create_command().args(["--json", "--check"]).arg(directory.path()).output().unwrap();
-    let report = serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["report"].take();
-    assert!(output.status.success(), "{report}");
+    // A writer that finds a running node stalled uses a substitute, which hands the block over. So each hit must have
+    // the epoch of its put, or a chain of logged moves from there.
+    let result = check_history(directory.path(), &[0, 1, 2]);
+    let report = &result["report"];
+    assert_eq!(result["passed"], true, "{report}");
     assert_eq!((&report["removed_epoch_count"], &report["unattributed_hit_count"]), (&1.into(), &0.into()));
-    // No member joins or drains, so no block moves and each hit must have the epoch of its put.
-    assert_eq!(report["moved_block_count"], 0, "{report}");
     for name in ["cached_hit_count", "purge_count", "rewritten_block_count"] {
         assert!(report[name].as_u64() > Some(0), "{name}: {report}");
     }
@@ -104,11 +122,7 @@ fn histories_of_load_only_processes_are_checked_together() {
 #[test]
 fn moves_of_a_load_only_run_are_traced_only_with_the_logs_of_the_nodes() {
     let directory = tempfile::tempdir().unwrap();
-    let mut config = ClusterConfig::new(find_kvfence_executable().unwrap(), 3, 32 << 20);
-    (config.threads_per_node, config.node_arguments) =
-        (Some(1), ["--member-timeout=2s", "--log-format=json"].map(String::from).into());
-    (config.log_filter, config.log_directory) = ("info,moves=trace".into(), Some(directory.path().into()));
-    let mut cluster = LocalCluster::start(config).unwrap();
+    let mut cluster = start_logged_cluster(directory.path(), &[]);
     let mut command = create_command();
     command.args(["--seeds", &cluster.get_seeds().join(","), "--duration=8s", "--prompts=50"]);
     command.env("KVFENCE_HOST_CACHE", "0").arg("--output-directory").arg(directory.path());
@@ -117,15 +131,9 @@ fn moves_of_a_load_only_run_are_traced_only_with_the_logs_of_the_nodes() {
     cluster.terminate_node(0).unwrap();
     assert!(load.wait().unwrap().success());
 
-    let check_history = |node_indexes: &[usize]| {
-        let logs = node_indexes.iter().map(|index| directory.path().join(format!("cache-{index}.log")));
-        let flags = logs.map(|path| format!("--node-logs={}", path.display()));
-        let output = create_command().args(flags).args(["--json", "--check"]).arg(directory.path()).output();
-        serde_json::from_slice::<serde_json::Value>(&output.unwrap().stdout).unwrap()
-    };
-    let result = check_history(&[0, 1, 2]);
+    let result = check_history(directory.path(), &[0, 1, 2]);
     assert!(result["passed"] == true && result["report"]["moved_block_count"].as_u64() > Some(0), "{result}");
-    let result = check_history(&[0, 1]);
+    let result = check_history(directory.path(), &[0, 1]);
     assert!(
         result["passed"] == false && result["report"]["untraced_violation_count"].as_u64() > Some(0),
         "{result}"
