@@ -159,7 +159,9 @@ fn fetch_blocks(
     let scratch = &mut scratch[alignment_offset..][..CHUNK_BYTES];
     let (mut requested_indexes, mut block_count) = (Vec::new(), 0);
     loop {
-        while requested_indexes.len() < block_count + PIPELINE_DEPTH && Instant::now() < deadline {
+        while requested_indexes.len() < block_count + PIPELINE_DEPTH
+            && (requested_indexes.is_empty() || Instant::now() < deadline)
+        {
             let index = rand::random_range(0..checksums.len());
             stream.write_all(&index.to_le_bytes())?;
             requested_indexes.push(index);
@@ -174,5 +176,22 @@ fn fetch_blocks(
         }
         ensure!(hasher.finish() == checksums[index], "block {index} arrived with a wrong checksum");
         block_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_send_methods_deliver_the_bytes_that_the_receiver_verifies() {
+        let mut blocks = allocate_blocks(1).unwrap();
+        BlockSeed([1; 32]).fill_block(blocks[0].as_mut_slice());
+        let source = Source { checksums: vec![Checksum::compute(&KEY, blocks[0].as_slice())], blocks };
+        for method in [SendMethod::Copy, SendMethod::Reference] {
+            let mut destinations = allocate_blocks(DESTINATION_BLOCKS).unwrap();
+            measure_streams(&source, &mut destinations, method, Duration::ZERO).unwrap();
+            assert!(destinations[0].as_slice() == source.blocks[0].as_slice(), "{method:?}");
+        }
     }
 }
