@@ -17,7 +17,10 @@ use crate::dial::try_addresses;
 use crate::low_water_mark::LowWaterMark;
 use crate::receiver::Receiver;
 use crate::sender::Sender;
-use crate::socket::{configure_socket, limit_retransmission_time, limit_same_host_send_buffer, open_stream};
+use crate::socket::{
+    configure_socket, limit_retransmission_time, limit_same_host_receive_buffer, limit_same_host_send_buffer,
+    open_stream,
+};
 use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, SendQueue, ServerSecurity};
 
 /// The messages that open a connection, in their order. Without a token, `Welcome` follows `Hello`.
@@ -180,6 +183,7 @@ async fn connect_target(
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
     limit_retransmission_time(&stream);
+    limit_same_host_receive_buffer(&stream)?;
     let low_water_mark = LowWaterMark::new(&stream);
     let (reader, writer) = stream.into_split();
     let (reader, arrival_time) = TimestampedReader::new(reader);

@@ -22,8 +22,8 @@ const LISTEN_BACKLOG: i32 = 4096;
 /// Bounds the bytes that wait in a socket ahead of a small frame. Unlike a small send buffer, it
 /// does not limit the bytes in flight on a long link.
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
-/// See [`limit_same_host_send_buffer`].
-const SAME_HOST_SEND_BUFFER_BYTES: usize = 256 << 10;
+/// See [`limit_same_host_send_buffer`] and [`limit_same_host_receive_buffer`].
+const SAME_HOST_BUFFER_BYTES: usize = 256 << 10;
 /// See [`grow_receive_buffer`].
 const INITIAL_RECEIVE_WINDOW_BYTES: libc::c_int = 2 << 20;
 /// A connection to a machine that vanished ends after about this long.
@@ -171,7 +171,16 @@ pub(crate) fn limit_retransmission_time(stream: &TcpStream) {
 /// that buffer fits the CPU's cache. Between hosts the kernel sizes the buffer for the link.
 pub(crate) fn limit_same_host_send_buffer(stream: &TcpStream) -> io::Result<()> {
     if is_same_host(stream)? {
-        SockRef::from(stream).set_send_buffer_size(SAME_HOST_SEND_BUFFER_BYTES)?;
+        SockRef::from(stream).set_send_buffer_size(SAME_HOST_BUFFER_BYTES)?;
+    }
+    Ok(())
+}
+
+/// The same for a node's end: acknowledged bytes leave the send buffer's limit, but still occupy the cache. A client
+/// keeps its large buffer, because blocks reach it by reference. See `journal/cpu-limits.md`.
+pub(crate) fn limit_same_host_receive_buffer(stream: &TcpStream) -> io::Result<()> {
+    if is_same_host(stream)? {
+        SockRef::from(stream).set_recv_buffer_size(SAME_HOST_BUFFER_BYTES)?;
     }
     Ok(())
 }
@@ -234,6 +243,25 @@ mod tests {
         }
         let listener = bind_listener("127.0.0.1:0", &ServerSecurity::default()).unwrap();
         assert!(SockRef::from(&listener).tcp_congestion().unwrap().starts_with(b"reno"));
+    }
+
+    #[tokio::test]
+    async fn node_limits_its_receive_buffer_only_within_one_host() {
+        // A connection to 127.0.0.2 comes from 127.0.0.1.
+        for (address, is_limited) in [("127.0.0.1:0", true), ("127.0.0.2:0", false)] {
+            let listener = tokio::net::TcpListener::bind(address).await.unwrap();
+            let _stream = open_stream(listener.local_addr().unwrap()).await.unwrap();
+            let (peer, _) = listener.accept().await.unwrap();
+            configure_socket(&peer).unwrap();
+            limit_same_host_receive_buffer(&peer).unwrap();
+            // The kernel doubles the value for its bookkeeping.
+            let buffer_bytes = SockRef::from(&peer).recv_buffer_size().unwrap();
+            assert_eq!(
+                buffer_bytes <= 2 * SAME_HOST_BUFFER_BYTES,
+                is_limited,
+                "{address}: {buffer_bytes} bytes"
+            );
+        }
     }
 
     #[tokio::test]
