@@ -130,7 +130,7 @@ impl CallerMemory {
             for page_number in start / HUGE_PAGE_BYTES..=last / HUGE_PAGE_BYTES {
                 let entry = &self.prefaulted_pages[page_number % self.prefaulted_pages.len()];
                 let page_start = page_number * HUGE_PAGE_BYTES;
-                if kvfence_net::read_switch!("PAGES", 1) == 0 || entry.load(Ordering::Relaxed) != page_start + HUGE_PAGE_BYTES {
+                if entry.load(Ordering::Relaxed) != page_start + HUGE_PAGE_BYTES {
                     self.prefault_page(page_start.max(start));
                     entry.store(page_start + HUGE_PAGE_BYTES, Ordering::Relaxed);
                 }

@@ -16,7 +16,7 @@ use crate::fold::Kernel;
 pub fn copy_streaming(destination: &mut [u8], source: &[u8]) {
     assert_eq!(destination.len(), source.len(), "the lengths of destination and source differ");
     #[cfg(target_arch = "x86_64")]
-    if source.len() >= crate::read_switch!("STREAM", 2) << 10 {
+    if source.len() >= x86::MIN_STREAMING_BYTES {
         return x86::copy_non_temporal(destination, source);
     }
     destination.copy_from_slice(source);
@@ -30,7 +30,7 @@ pub fn copy_streaming(destination: &mut [u8], source: &[u8]) {
 pub fn copy_and_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
     assert_eq!(destination.len(), source.len(), "the lengths of destination and source differ");
     #[cfg(target_arch = "x86_64")]
-    if source.len() >= crate::read_switch!("STREAM", 2) << 10
+    if source.len() >= x86::MIN_STREAMING_BYTES
         && let Some(kernel) = Kernel::list_supported().next()
     {
         return kernel.copy_and_hash(destination, source, hasher);

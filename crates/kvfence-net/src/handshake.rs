@@ -183,9 +183,7 @@ async fn connect_target(
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
     limit_retransmission_time(&stream);
-    if let size @ 1.. = crate::read_switch!("RCV", 0) {
-        socket2::SockRef::from(&stream).set_recv_buffer_size(size << 10)?;
-    }
+    limit_same_host_receive_buffer(&stream)?;
     let low_water_mark = LowWaterMark::new(&stream);
     let (reader, writer) = stream.into_split();
     let (reader, arrival_time) = TimestampedReader::new(reader);

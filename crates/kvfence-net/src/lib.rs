@@ -52,12 +52,3 @@ pub use tls::{ClientTls, ServerTls, extract_host};
 pub use token_file::TokenFile;
 pub use watched::{Watched, count_unusable_files, read_text_file};
 pub use workers::{WorkerPool, get_default_thread_count};
-
-/// Reads the number in the environment variable `$name` once.
-#[macro_export]
-macro_rules! read_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
-    }};
-}

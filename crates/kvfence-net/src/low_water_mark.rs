@@ -44,7 +44,7 @@ impl LowWaterMark {
         context: &mut Context<'_>,
         expected_bytes: usize,
     ) -> io::Result<()> {
-        let is_large = expected_bytes >= crate::read_switch!("MARK", 32) << 10;
+        let is_large = expected_bytes >= MIN_MARK_BYTES;
         if is_large && !self.is_link_slow {
             let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(MAX_READ_DELAY)));
             self.is_link_slow = timer.as_mut().poll(context).is_ready();

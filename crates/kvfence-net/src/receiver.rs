@@ -87,7 +87,7 @@ impl Receiver {
     /// The receiver keeps that buffer until they are consumed, so this suits only a reader that never pauses between
     /// frames. A node does, and it also needs each request's own arrival time.
     pub fn enable_batched_reads(&mut self) {
-        self.has_batched_reads = crate::read_switch!("BATCHED", 1) == 1;
+        self.has_batched_reads = true;
     }
 
     pub(crate) fn set_arrival_time(&mut self, arrival_time: ArrivalTime) {

@@ -151,7 +151,7 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     grow_receive_buffer(stream)?;
     // Some sandboxes lack the option, which only affects speed.
-    _ = socket.set_tcp_notsent_lowat(crate::read_switch!("UNSENT", 256) as u32 * 1024);
+    _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
     // Only now is the peer known, and a route can have overridden the earlier selection.
     select_congestion_control(&socket, is_same_host);
     if !is_same_host {
@@ -171,7 +171,16 @@ pub(crate) fn limit_retransmission_time(stream: &TcpStream) {
 /// that buffer fits the CPU's cache. Between hosts the kernel sizes the buffer for the link.
 pub(crate) fn limit_same_host_send_buffer(stream: &TcpStream) -> io::Result<()> {
     if is_same_host(stream)? {
-        SockRef::from(stream).set_send_buffer_size(crate::read_switch!("SND", 256) << 10)?;
+        SockRef::from(stream).set_send_buffer_size(SAME_HOST_BUFFER_BYTES)?;
+    }
+    Ok(())
+}
+
+/// The same for a node's end: acknowledged bytes leave the send buffer's limit, but still occupy the cache. A client
+/// keeps its large buffer, because blocks reach it by reference. See `journal/cpu-limits.md`.
+pub(crate) fn limit_same_host_receive_buffer(stream: &TcpStream) -> io::Result<()> {
+    if is_same_host(stream)? {
+        SockRef::from(stream).set_recv_buffer_size(SAME_HOST_BUFFER_BYTES)?;
     }
     Ok(())
 }

@@ -37,10 +37,6 @@ impl WorkerPool {
                 .build()?;
             let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
             spawn_thread(name, move || {
-                let is_node = std::env::args().next().unwrap().ends_with("kvfence");
-                if crate::read_switch!("BATCH", 0) & (if is_node { 1 } else { 2 }) != 0 {
-                    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
-                }
                 _ = runtime.block_on(stop_receiver);
                 // A blocking task that hangs must not keep this thread alive.
                 runtime.shutdown_background();

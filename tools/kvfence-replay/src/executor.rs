@@ -123,12 +123,7 @@ impl Executor {
     ) {
         let ready_time = Instant::now() + record.compute_time;
         // This takes less time than the keys, which this thread has derived too.
-        let seeds = if kvfence_net::read_switch!("GENERATOR", 1) == 1 {
-            self.run_work(|| prepared.request.identity.derive_seeds(&prepared.tokens, BLOCK_TOKENS))
-        } else {
-            let (identity, tokens) = (prepared.request.identity.clone(), prepared.tokens.clone());
-            join_task(self.spawn_work(move || identity.derive_seeds(&tokens, BLOCK_TOKENS))).await
-        };
+        let seeds = self.run_work(|| prepared.request.identity.derive_seeds(&prepared.tokens, BLOCK_TOKENS));
         let seeds = &seeds[prepared.request.engine_blocks..];
         let has_compute_time = !record.compute_time.is_zero();
         record.is_cancelled |= has_compute_time && cancel_at.is_some_and(|time| time <= ready_time);
@@ -169,7 +164,7 @@ impl Executor {
         // Sampling a prefix takes less time than waking another thread.
         let is_sampled = self.pool.verification() == Verification::Sampled;
         let sampled_blocks = jobs.iter().take_while(|job| is_sampled && !job.is_stored).count();
-        if kvfence_net::read_switch!("GENERATOR", 1) == 1 && sampled_blocks == jobs.len() && jobs.len() <= task_blocks {
+        if sampled_blocks == jobs.len() && jobs.len() <= task_blocks {
             return self.run_work(|| process_blocks(jobs));
         }
         let (mut jobs, mut tasks) = (jobs.into_iter(), Vec::new());

@@ -90,8 +90,8 @@ impl Outbox {
             (context.get_block_range(index), BlockHasher::new(&context.keys.keys()[index]));
         let (namespace, key) = (context.keys.identity().namespace(), &context.keys.keys()[index]);
         let mut copy = cache.and_then(|cache| cache.begin_store(namespace, key));
-        for start in range.clone().step_by(kvfence_net::read_switch!("CHUNK", 256) << 10) {
-            let chunk = start..range.end.min(start + (kvfence_net::read_switch!("CHUNK", 256) << 10));
+        for start in range.clone().step_by(CHUNK_BYTES) {
+            let chunk = start..range.end.min(start + CHUNK_BYTES);
             let hash = |pieces: &[&[u8]]| {
                 pieces.iter().for_each(|piece| match &mut copy {
                     Some(copy) => copy.write_and_hash(piece, &mut hasher),
@@ -103,7 +103,7 @@ impl Outbox {
             }
             self.queue_frames(sender);
             sender.queue(0, &Request::Data { reservation }, chunk.len());
-            let is_corked = (!ends_batch || chunk.end < range.end) && kvfence_net::read_switch!("MORE", 1) == 1;
+            let is_corked = !ends_batch || chunk.end < range.end;
             send_chunk(sender, context, chunk, is_corked, has_progress).await?;
         }
         copy.into_iter().for_each(|copy| context.stored_copies.insert(index, copy));

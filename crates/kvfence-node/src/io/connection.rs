@@ -81,7 +81,7 @@ async fn serve_requests(
         node.state().metrics().tokens.insert(credential.get_id(), &claims, credential.terms())
     });
     let route = Route { thread_index, host, is_same_host, segment_bytes: send_queue.get_segment_bytes() };
-    let max_write_bytes = if is_same_host { kvfence_net::read_switch!("WRITE", 2048) << 10 } else { MAX_WRITE_BYTES };
+    let max_write_bytes = if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES };
     let config = SessionConfig {
         claims: claims.clone(),
         route,
