@@ -90,3 +90,15 @@ A node does not batch: it pauses between requests, needs each one's arrival time
 | Keys | About 140 µs | Each key depends on the one before, so BLAKE3 runs 18 serial compressions for each block. |
 
 Deciding once for all blocks of a read was not built. It would save about 3% of the client's time, and the simulation delivers blocks one at a time.
+
+**The cost of a maximum age with blocks of 1 KiB still misses its limit of 1.3.** On 8 cores of a busy machine, without link-time optimization, 240 nodes took 2.53, 1.97 and 2.13 cores with one,
+and 1.63, 1.50 and 1.33 without: 1.55, 1.31 and 1.60 times. [The inquiry's wakeups](age-inquiry-cost.md) are unchanged, and the changes above can only lower the denominator.
+
+## The final code on 8 cores
+
+Zen 5 cores of a busy machine, without link-time optimization, with a working set of 2 GiB, steps of 1 s and the seeds 71401 to 71403.
+
+| GB/s | memcached | kvfence | Roofline |
+|---|---|---|---|
+| Restores | 21.2, 20.4, 19.7 | 24.3, 25.1, 23.3 | 30.8, 36.4, 36.8 |
+| Stores | 20.3, 22.2, 20.9 | 15.4, 14.5, 16.7 | |
