@@ -34,8 +34,11 @@ struct Round {
     /// The bytes that have left the window, and those of them that were transferred.
     released_bytes: usize,
     delivered_bytes: usize,
+    /// The longest delay that a call has reported in this round, and in the one before unless that has left nothing in
+    /// flight. A call that waits for a busy node reports nothing meanwhile.
     node_delay: Duration,
     has_queue: bool,
+    previous_node_delay: Duration,
 }
 
 pub(super) struct LinkRate {
@@ -145,7 +148,8 @@ impl LinkRate {
             round.initial_bytes = round.initial_bytes.max(byte_count);
         }
         // This does not wait for the round's end, which is late if the link has become much slower.
-        let queue_time = elapsed.saturating_sub(self.round_trip + round.node_delay);
+        let queue_time =
+            elapsed.saturating_sub(self.round_trip + round.node_delay.max(round.previous_node_delay));
         if queue_time > QUEUE_TIME {
             let max_rate = compute_rate(round.max_in_flight_bytes.max(round.released_bytes), queue_time);
             self.bytes_per_second = self.bytes_per_second.min(max_rate).max(MIN_BYTES_PER_SECOND);
@@ -181,7 +185,24 @@ impl LinkRate {
             initial_bytes: byte_count,
             max_in_flight_bytes: byte_count,
             node_delay,
+            previous_node_delay: previous.map_or(Duration::ZERO, |_| self.round.node_delay),
             ..Round::default()
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_for_a_busy_node_lowers_no_rate_after_another_call_has_ended_the_round() {
+        let get_time = |milliseconds| Timestamp::ZERO + Duration::from_millis(milliseconds);
+        let mut rate = LinkRate::default();
+        rate.record_in_flight(0, 1000, Duration::ZERO, get_time(0));
+        rate.record_in_flight(1000, 2000, Duration::from_millis(200), get_time(1));
+        rate.record_in_flight(2000, 1000, Duration::ZERO, get_time(2));
+        rate.record_in_flight(1000, 1500, Duration::ZERO, get_time(150));
+        assert_eq!(rate.bytes_per_second(), INITIAL_BYTES_PER_SECOND);
     }
 }
