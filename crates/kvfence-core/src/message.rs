@@ -4,6 +4,7 @@
 //! The encoding depends on the order of variants and fields, so new variants go at the end.
 
 pub mod moves;
+pub mod redirects;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 pub use crate::purge;
 use crate::purge::{PurgeReply, PurgeRequest};
 use moves::{MoveRequest, Offer};
+use redirects::{Redirect, Redirection};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::checksum::Checksum;
@@ -138,7 +140,7 @@ pub enum Request {
     ///
     /// The node queues nothing if the first block would wait longer than `max_wait`. The get is a use as for
     /// [`Purpose::Restore`], unless `is_probed` says that a probe has counted it.
-    Get { batch: Batch, max_wait: Duration, is_probed: bool },
+    Get { batch: Batch, max_wait: Duration, is_probed: bool, redirection: Redirection },
     /// Drops the unsent blocks of the get with `request_id`. No answer.
     Cancel { request_id: u64 },
     /// Answered by [`Reply::Reserved`].
@@ -262,6 +264,8 @@ pub enum Admission {
     Absent,
     /// The node has the block, but cannot send it in time.
     Refused,
+    /// The node has the block, but another one may be able to send it sooner.
+    Redirected(Redirect),
 }
 
 /// Why a node did not carry out a request.

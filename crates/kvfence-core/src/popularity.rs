@@ -9,6 +9,19 @@ use crate::time::Timestamp;
 #[derive(Clone, Copy, Debug)]
 pub struct Popularity(f64);
 
+/// Orders blocks by their use counts at any one time. It does not change while a count decays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PopularityRank(i64);
+
+impl PopularityRank {
+    const STEPS_PER_DOUBLING: i64 = 256;
+
+    /// Whether the use count is at least twice what that of `other` has decayed to.
+    pub fn is_twice(self, other: Self) -> bool {
+        self.0 >= other.0.saturating_add(Self::STEPS_PER_DOUBLING)
+    }
+}
+
 impl Default for Popularity {
     fn default() -> Self {
         Self(f64::NEG_INFINITY)
@@ -38,6 +51,11 @@ impl Popularity {
     /// Returns the use count at `now`, multiplied by [`POPULARITY_PER_USE`].
     pub fn compute_value(self, now: Timestamp) -> u32 {
         (self.compute_use_count(now) * f64::from(POPULARITY_PER_USE)).round() as u32
+    }
+
+    /// Returns the rank of the uses so far.
+    pub fn to_rank(self) -> PopularityRank {
+        PopularityRank((self.0 * PopularityRank::STEPS_PER_DOUBLING as f64) as i64)
     }
 
     /// Returns the use count at `now`.

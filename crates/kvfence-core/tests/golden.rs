@@ -11,8 +11,10 @@ use kvfence_core::credential::{Claims, Rights, Secrets, Side};
 use kvfence_core::frame::encode_frame;
 use kvfence_core::keys::{BlockKey, HashOrder};
 use kvfence_core::location::{Placement, list_block_candidates, list_candidates, list_targets};
+use kvfence_core::message::redirects::{Redirect, Redirection};
 use kvfence_core::message::{
-    Batch, Commit, CommitId, Purpose, Reply, Request, ReservationId, ReserveOutcome, ReserveRequest, Response,
+    Admission, Batch, Commit, CommitId, Purpose, Reply, Request, ReservationId, ReserveOutcome,
+    ReserveRequest, Response,
 };
 use kvfence_core::rendezvous::Ranking;
 use kvfence_core::ring::MemberState;
@@ -87,7 +89,25 @@ fn values_match_the_golden_vectors() {
                 disk: Default::default(),
             }),
         ),
-        ("get", format_frame(&Request::Get { batch: batch.clone(), max_wait: wait, is_probed: true })),
+        (
+            "get",
+            format_frame(&Request::Get {
+                batch: batch.clone(),
+                max_wait: wait,
+                is_probed: true,
+                redirection: Redirection::Allowed { max_backlog_bytes: 1 << 20 },
+            }),
+        ),
+        (
+            "admitted",
+            format_reply(Reply::Admitted {
+                wait,
+                admissions: vec![
+                    Admission::Queued,
+                    Admission::Redirected(Redirect { incarnation: 9, backlog_bytes: 1 << 21, commit }),
+                ],
+            }),
+        ),
         ("get ages", format_frame(&Request::GetAges(batch.clone()))),
         ("ages", format_reply(Reply::Ages(vec![Some(wait), None]))),
         (

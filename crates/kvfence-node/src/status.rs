@@ -148,6 +148,8 @@ declare_status! {
         declined_count: u64 => Counter("moved_blocks", result = "declined"),
         /// Blocks of other nodes that this node committed.
         received_count: u64 => Counter("moved_blocks", result = "received"),
+        /// Hot blocks of which another node has confirmed a replica.
+        replicated_count: u64 => Counter("replicated_blocks"),
         /// Connections for moves that ended in an error or a timeout.
         failure_count: u64 => Counter("move_failures"),
     }
@@ -340,6 +342,8 @@ declare_counters! {
             get_misses => Counter("get_blocks", result = "miss"),
             /// Blocks that the node could not have sent in time.
             refused_gets => Counter("get_blocks", result = "refused"),
+            /// Blocks of gets for which the reader was sent to another copy, because the link had a backlog.
+            redirected_gets => Counter("get_blocks", result = "redirected"),
             /// Blocks on a drive that was not healthy, or whose read failed.
             disk_failed_gets => Counter("get_blocks", result = "disk_failed"),
             /// Queued blocks whose get was cancelled, expired or lost its lease.

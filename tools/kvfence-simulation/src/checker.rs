@@ -81,6 +81,9 @@ pub struct Counters {
     pub move_get_count: u64,
     pub move_count: u64,
     pub moved_hit_count: u64,
+    /// Gets that followed a redirect, and those that then returned because the replica was gone.
+    pub redirected_get_count: u64,
+    pub absent_replica_count: u64,
     pub transaction_count: u64,
     pub entry_read_count: u64,
     pub peer_call_count: u64,
@@ -110,6 +113,8 @@ impl std::ops::AddAssign for Counters {
         self.move_get_count += other.move_get_count;
         self.move_count += other.move_count;
         self.moved_hit_count += other.moved_hit_count;
+        self.redirected_get_count += other.redirected_get_count;
+        self.absent_replica_count += other.absent_replica_count;
         self.transaction_count += other.transaction_count;
         self.entry_read_count += other.entry_read_count;
         self.peer_call_count += other.peer_call_count;

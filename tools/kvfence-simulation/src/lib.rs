@@ -25,7 +25,8 @@ pub use experiment::{Figures, Report, Scenario, Setup};
 pub use fault::{Defect, Fault};
 pub use network::{HostId, Link, STORE_HOST};
 pub use random_run::{
-    Summary, run_disk_seed, run_fuzzed_seed, run_mixed_timing_seed, run_restart_seed, run_seed, run_seeds,
+    Summary, run_disk_seed, run_fuzzed_seed, run_hot_seed, run_mixed_timing_seed, run_restart_seed, run_seed,
+    run_seeds,
 };
 pub use workload::{CallRecord, Workload};
 pub use world::World;

@@ -92,6 +92,19 @@ pub fn run_fuzzed_seed(seed: u64) -> Summary {
     })
 }
 
+/// Runs one random schedule with hot prompts whose runs queue at the nodes, so that gets are redirected to replicas.
+pub fn run_hot_seed(seed: u64) -> Summary {
+    run_schedule(seed, None, |settings, _, random| {
+        settings.workload.namespaces = &[("acme", "v1"), ("other", "v1")];
+        (settings.workload.prompt_count, settings.workload.prompt_blocks) = (2, (12, 20));
+        settings.workload.block_bytes = 16 << 10;
+        settings.client_count = 4;
+        settings.node_link.bytes_per_second = 3e6;
+        settings.host_cache_blocks /= 4;
+        settings.disk = random.random_bool(0.2).then(|| draw_disk_settings(random));
+    })
+}
+
 /// Runs one random schedule on drives, in which a node is often absent during other faults.
 pub fn run_restart_seed(seed: u64) -> Summary {
     let adjust = |settings: &mut Settings, _: &mut Noise, random: &mut SmallRng| {

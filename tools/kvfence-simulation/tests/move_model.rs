@@ -1,5 +1,7 @@
 //! An exhaustive check of an abstract model of moves: one key, two nodes, and a block that moves and moves back.
 //!
+//! The sender keeps its copy for any time after a move, and both nodes serve it. So this covers a hot block's replica too.
+//!
 //! Time advances in ticks on exact clocks. Every step of a move may wait for any number of ticks, which covers a
 //! pause of either side. `model.rs` checks what this model assumes: an epoch is removed only after its lease, and
 //! a purge returns one lease after every member has applied it.

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 
 use super::call_context::CallContext;
 use crate::outcome::Reason;
-use crate::state::CacheWeight;
+use crate::state::CacheRule;
 use crate::sync::Mutex;
 
 /// An empty queue keeps memory for this many commands.
@@ -26,7 +26,7 @@ pub(super) enum Command {
         request: Request,
         context: Arc<CallContext>,
         indexes: Vec<usize>,
-        cache_weight: CacheWeight,
+        cache_rule: CacheRule,
     },
     Withdraw {
         request_id: u64,

@@ -96,8 +96,8 @@ impl<S: EventSink> ConnectionTask<S> {
                     }
                     self.outbox.push_frame(request_id, request);
                 }
-                Command::Fetch { request_id, request, context, indexes, cache_weight } => {
-                    self.targets.lock().insert(request_id, (context, cache_weight), indexes);
+                Command::Fetch { request_id, request, context, indexes, cache_rule } => {
+                    self.targets.lock().insert(request_id, (context, cache_rule), indexes);
                     self.outbox.push_frame(request_id, request);
                 }
                 Command::Withdraw { request_id, epoch } => {

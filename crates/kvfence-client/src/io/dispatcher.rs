@@ -184,9 +184,9 @@ impl Dispatcher {
             Action::Send { connection, request_id, request } => {
                 (connection, Command::Send { request_id, request })
             }
-            Action::Fetch { connection, request_id, request, call, indexes, cache_weight } => {
+            Action::Fetch { connection, request_id, request, call, indexes, cache_rule } => {
                 let context = self.calls.get(&call)?.clone();
-                (connection, Command::Fetch { request_id, request, context, indexes, cache_weight })
+                (connection, Command::Fetch { request_id, request, context, indexes, cache_rule })
             }
             Action::Abandon { connection, request_id, reason } => {
                 (connection, Command::Abandon { request_id, reason })

@@ -13,14 +13,14 @@ use kvfence_net::{Frame, NetError, Receiver};
 
 use super::call_context::CallContext;
 use super::events::{EventSink, Followup};
-use crate::state::{CacheWeight, ConnectionId, Targets};
+use crate::state::{CacheRule, ConnectionId, Targets};
 use crate::sync::Mutex;
 
 /// Events share one hold of the state machine's lock until the socket is empty, or up to these limits.
 const MAX_BATCH_EVENTS: usize = 64;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
-pub(super) type SharedTargets = Mutex<Targets<(Arc<CallContext>, CacheWeight)>>;
+pub(super) type SharedTargets = Mutex<Targets<(Arc<CallContext>, CacheRule)>>;
 
 /// A block whose payload is arriving, or has arrived.
 struct Arrival {
@@ -133,13 +133,12 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
 
     fn begin_block(&self, request_id: u64, reply: &Reply) -> Option<Arrival> {
         let &Reply::Block { index: position, grant, key, commit } = reply else { return None };
-        let ((context, cache_weight), index) =
-            self.targets.lock().take_block(request_id, position as usize)?;
-        let cache_key = context.get_cache_key(index, grant.epoch);
+        let ((context, cache_rule), index) = self.targets.lock().take_block(request_id, position as usize)?;
         // The get was sent after its call began.
         let sent_at = context.start_timestamp;
         let insertion = self.cache.as_ref().and_then(|cache| {
-            cache.begin_admission(cache_key, &cache_weight.scale_popularity(commit), sent_at)
+            let (epoch, commit) = cache_rule.name_copy(position as usize, grant.epoch, commit);
+            cache.begin_admission(context.get_cache_key(index, epoch), &commit, sent_at)
         });
         let block = ReceivedBlock { echoed_key: key, commit, hasher: context.begin_block(index) };
         Some(Arrival {

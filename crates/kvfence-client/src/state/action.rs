@@ -12,7 +12,7 @@ use kvfence_core::message::{Commit, Purpose, Request, ReservationId};
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
-use super::balance::CacheWeight;
+use super::balance::CacheRule;
 use super::link_peers::ProgressReport;
 use crate::config::LookupMode;
 use crate::outcome::{Operation, Outcome, Reason};
@@ -154,7 +154,7 @@ pub enum Action {
         request: Request,
         call: CallId,
         indexes: Vec<usize>,
-        cache_weight: CacheWeight,
+        cache_rule: CacheRule,
     },
     /// Offers to serve a waiting get from the host cache. Answered by `handle_withdrawn` only if
     /// `Targets::withdraw_get` succeeds, with the copies of `epoch`.

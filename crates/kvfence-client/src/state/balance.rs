@@ -1,9 +1,11 @@
 //! Makes host caches favour the blocks of busy nodes, which evens out the load that remains on the nodes' links.
 //! `journal/link-results.md` has the measurements.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::message::Commit;
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 
 /// A node's weight is its demand over the mean, to this power.
@@ -15,7 +17,7 @@ const MEAN_HALF_LIFE: Duration = Duration::from_secs(1);
 
 /// The factor on the popularity of one node's blocks in the host cache.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct CacheWeight(f64);
+pub(super) struct CacheWeight(f64);
 
 impl Default for CacheWeight {
     fn default() -> Self {
@@ -25,8 +27,35 @@ impl Default for CacheWeight {
 
 impl CacheWeight {
     /// Returns `commit` with the popularity by which the host cache ranks it.
-    pub fn scale_popularity(self, commit: Commit) -> Commit {
+    pub(super) fn scale_popularity(self, commit: Commit) -> Commit {
         Commit { popularity: (f64::from(commit.popularity) * self.0).round() as u32, ..commit }
+    }
+}
+
+/// How the host cache names and ranks the blocks of one get.
+#[derive(Clone, Debug)]
+pub struct CacheRule {
+    weight: CacheWeight,
+    /// For a get of replicas, the epoch of the node that later restores ask, and its commit for each key.
+    originals: Option<Arc<(Epoch, Vec<Commit>)>>,
+}
+
+impl CacheRule {
+    pub(super) fn new(weight: CacheWeight) -> Self {
+        Self { weight, originals: None }
+    }
+
+    pub(super) fn for_replicas(weight: CacheWeight, origin: Epoch, commits: Vec<Commit>) -> Self {
+        Self { weight, originals: Some(Arc::new((origin, commits))) }
+    }
+
+    /// Returns the epoch and the commit under which to cache block `position` of the get, which has arrived with
+    /// `epoch` and `commit`. A replica stands for its original if both have the same checksum.
+    pub fn name_copy(&self, position: usize, epoch: Epoch, commit: Commit) -> (Epoch, Commit) {
+        let original = self.originals.as_deref().map(|(origin, commits)| (*origin, commits[position]));
+        let (epoch, commit) =
+            original.filter(|(_, original)| original.checksum == commit.checksum).unwrap_or((epoch, commit));
+        (epoch, self.weight.scale_popularity(commit))
     }
 }
 

@@ -184,6 +184,13 @@ impl Blocks {
         }
     }
 
+    /// Like [`Self::set_node`] for a node that the call has added, which the ring may have lost since.
+    pub(super) fn restore_node(&mut self, index: usize, node: NodeId) {
+        if self.blocks[index].result.is_none() {
+            self.blocks[index].node = Some(node);
+        }
+    }
+
     /// Lets the outcome name `node`, even after its removal.
     pub(super) fn add_member(&mut self, node: NodeId, view: &View) {
         self.members.entry(node).or_insert_with(|| view.get_member(node).clone());

@@ -40,7 +40,7 @@ mod window;
 pub use action::{
     Action, CallId, CallRequest, ConnectionId, Notice, ReportSettings, RingOffer, Settings, TICK,
 };
-pub use balance::CacheWeight;
+pub use balance::CacheRule;
 pub use link_peers::{Progress, ProgressReport};
 pub use machine::State;
 pub use pool::Targets;

@@ -22,7 +22,8 @@ pub enum MoveRequest {
     /// Asks `sender` for the next blocks of which `receiver` is a target. Answered by `Reply::Offer`. Without the
     /// `receipt` for the last offer, that offer is repeated.
     List { sender: Epoch, receiver: Epoch, receipt: Option<Receipt> },
-    /// Answered like `Request::Get`. It is no use of the blocks, and waits for the gets of all clients.
+    /// Answered like `Request::Get`. It is no use of the blocks, and waits for the gets of all clients, unless it
+    /// is for replicas.
     Get(Batch),
 }
 
@@ -54,6 +55,8 @@ pub struct OfferedBlock {
     pub metadata: BlockMetadata,
     /// Whether the block is only on the sender's disk. Its `metadata` then has no history of uses.
     pub is_on_disk: bool,
+    /// Whether the sender, which is the first target, keeps its copy and will redirect readers to the receiver's.
+    pub is_replica: bool,
 }
 
 /// The receiver's decisions on the blocks of an [`Offer`]. The epochs of the request and the offer's id bind it to

@@ -209,6 +209,7 @@ fn collect_moves(node: &Node) -> MoveStatus {
         delivered_count: counters.delivered_blocks.get(),
         declined_count: counters.declined_blocks.get(),
         received_count: counters.received_blocks.get(),
+        replicated_count: counters.replicated_blocks.get(),
         failure_count: counters.failed_exchanges.get(),
     }
 }

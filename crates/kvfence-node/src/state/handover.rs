@@ -50,6 +50,8 @@ pub struct MoveCounters {
     pub declined_blocks: Counter,
     /// Blocks of other nodes that this node committed.
     pub received_blocks: Counter,
+    /// Hot blocks of which another node has confirmed a replica. The other counters leave replicas out.
+    pub replicated_blocks: Counter,
     /// Exchanges that ended in an error or a timeout.
     pub failed_exchanges: Counter,
 }
@@ -108,6 +110,7 @@ impl Handover {
         self.state.lock().timers.expire(now);
         self.scan_if_due(now);
         self.queue_unscanned_copies(now);
+        self.queue_replicas(now);
         let view = self.store.get_ring_view();
         let State { sender, receiver, timers, .. } = &mut *self.state.lock();
         let announcements = sender.poll_announcements(timers, now).into_iter();
@@ -143,10 +146,21 @@ impl Handover {
         for handles in unscanned.copies.chunks(MAX_ENTRIES_PER_LOCK) {
             let plan = router.route_copies(&self.store, handles);
             let State { sender, timers, .. } = &mut *self.state.lock();
+            // A duplicate inherits the first target's age only until that copy expires.
             sender.handle_copies(plan, self.store.has_any_max_age(), timers, now);
         }
         if unscanned.older_reservations.into_iter().all(|placement| router.view().is_target(placement)) {
             self.state.lock().sender.try_complete(now);
+        }
+    }
+
+    /// Queues the copies that have become hot. No handover waits for them, and a scan drops them.
+    fn queue_replicas(&self, now: Timestamp) {
+        let router = self.state.lock().sender.get_router();
+        for handles in self.store.take_hot_copies().chunks(MAX_ENTRIES_PER_LOCK) {
+            let plan = router.route_replicas(handles);
+            let State { sender, timers, .. } = &mut *self.state.lock();
+            sender.handle_copies(plan, true, timers, now);
         }
     }
 

@@ -14,6 +14,7 @@ mod moves;
 mod open_get;
 mod puts;
 mod reads;
+mod redirects;
 mod reports;
 #[cfg(test)]
 mod tests;
@@ -143,10 +144,17 @@ impl NodeSession {
                 .check_batch(&mut batch, Rights::Read, queue_delay)
                 .and_then(|_| reads::probe_blocks(node, &self.transfers, &batch, purpose, now))
                 .map(Some),
-            Request::Get { mut batch, max_wait, is_probed } => {
+            Request::Get { mut batch, max_wait, is_probed, redirection } => {
                 self.check_batch(&mut batch, Rights::Read, queue_delay).and_then(|block_bytes| {
-                    let get =
-                        GetRequest { request_id, batch, block_bytes, max_wait, is_probed, is_move: false };
+                    let get = GetRequest {
+                        request_id,
+                        batch,
+                        block_bytes,
+                        max_wait,
+                        is_probed,
+                        redirection,
+                        is_move: false,
+                    };
                     reads::admit_get(node, &mut self.transfers, get, now).map(Some)
                 })
             }

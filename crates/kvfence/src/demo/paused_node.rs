@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use kvfence_client::admin::fetch_ring;
 use kvfence_client::{ClientConfig, KeyChain, Member};
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{Batch, Reply, Request, Response};
 use kvfence_core::rendezvous::Ranking;
 use kvfence_local::{LocalCluster, Process};
@@ -53,7 +54,12 @@ impl<'a> PausedNode<'a> {
                 context_count: 0,
                 timeout: QUEUED_REQUEST_TIMEOUT,
             };
-            let request = Request::Get { max_wait: batch.timeout, batch, is_probed: false };
+            let request = Request::Get {
+                max_wait: batch.timeout,
+                batch,
+                is_probed: false,
+                redirection: Redirection::Forbidden,
+            };
             let request_id = connection.sender.allocate_request_id();
             connection.sender.queue(request_id, &request, 0);
             connection.sender.flush().await?;

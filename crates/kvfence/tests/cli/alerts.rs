@@ -15,6 +15,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::location::Placement;
 use kvfence_core::membership::store::{Transaction, Write};
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{Batch, Purpose, Reply, Request, ReserveOutcome, ReserveRequest, Response};
 use kvfence_local::{EtcdCluster, EtcdConfig, LocalCluster, Process, allocate_address};
 use kvfence_membership::{MembershipOptions, StoreClient};
@@ -295,7 +296,8 @@ fn more_gets_than_a_thread_can_send() {
     let (scenario, is_done) = (Scenario::start(1, ""), AtomicBool::new(false));
     let read_continuously = async || {
         let (mut connection, batch) = scenario.connect_directly(vec![scenario.keys.keys()[0]; 512]).await;
-        let get = Request::Get { batch, max_wait: TIMEOUT, is_probed: true };
+        let get =
+            Request::Get { batch, max_wait: TIMEOUT, is_probed: true, redirection: Redirection::Forbidden };
         (0..QUEUED_GET_COUNT).for_each(|_| connection.sender.queue(1, &get, 0));
         while !is_done.load(Ordering::Relaxed) {
             connection.sender.flush().await.unwrap();

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use kvfence_client::{ClientConfig, Identity};
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{Batch, Reply, Request, Response};
 use kvfence_net::{ClientSecurity, connect};
 
@@ -41,7 +42,8 @@ fn stalled_readers_up_to_the_connection_limit_leave_descriptors_free() {
         let (namespace, keys) = (identity.namespace().clone(), keys.keys().to_vec());
         let batch =
             Batch { epoch: ring.members[0].epoch, namespace, keys, context_count: 0, timeout: TIMEOUT };
-        let request = Request::Get { batch, max_wait: TIMEOUT, is_probed: false };
+        let request =
+            Request::Get { batch, max_wait: TIMEOUT, is_probed: false, redirection: Redirection::Forbidden };
         connection.sender.queue(2, &request, 0);
         connection.sender.flush().await.unwrap();
         // Notices and the admission precede the block.

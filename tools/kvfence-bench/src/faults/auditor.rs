@@ -8,6 +8,7 @@ use anyhow::{Result, bail};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{Admission, CommitOutcome, Reply, Request, ReserveOutcome};
 use kvfence_core::rendezvous::Ranking;
 use kvfence_core::ring::{Epoch, Ring, RunLayout};
@@ -41,11 +42,15 @@ impl Auditor {
     pub fn read_copies(&self, (node, client): &mut NodeConnection, prompt: &Prompt) -> Result<()> {
         let Some(LeaseGrant { epoch, .. }) = client.fetch_grant()? else { return Ok(()) };
         let (batch, start) = (create_batch(epoch, &prompt.keys), read_time());
-        let admissions =
-            match client.call(&Request::Get { max_wait: batch.timeout, batch, is_probed: true })? {
-                Reply::Admitted { admissions, .. } => admissions,
-                _ => return Ok(()),
-            };
+        let admissions = match client.call(&Request::Get {
+            max_wait: batch.timeout,
+            batch,
+            is_probed: true,
+            redirection: Redirection::Forbidden,
+        })? {
+            Reply::Admitted { admissions, .. } => admissions,
+            _ => return Ok(()),
+        };
         let mut blocks = Vec::new();
         for _ in admissions.iter().filter(|&&admission| admission == Admission::Queued) {
             match client.receive()? {

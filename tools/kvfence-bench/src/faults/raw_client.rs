@@ -8,6 +8,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::location::Placement;
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{
     Admission, Batch, Purpose, Reply, Request, ReservationId, ReserveOutcome, ReserveRequest, Response,
 };
@@ -27,7 +28,7 @@ pub fn create_batch(epoch: Epoch, keys: &KeyChain) -> Batch {
 }
 
 pub fn create_get(batch: Batch) -> Request {
-    Request::Get { max_wait: batch.timeout, batch, is_probed: false }
+    Request::Get { max_wait: batch.timeout, batch, is_probed: false, redirection: Redirection::Forbidden }
 }
 
 pub fn create_lookup(batch: Batch) -> Request {

@@ -147,9 +147,9 @@ impl Client {
             Action::Send { connection, request_id, request } => {
                 self.send_request(connection, request_id, request, context)
             }
-            Action::Fetch { connection, request_id, request, call, indexes, .. } => {
+            Action::Fetch { connection, request_id, request, call, indexes, cache_rule } => {
                 if let Some(connection) = self.connections.get_mut(&connection) {
-                    connection.expect_blocks(request_id, call, indexes, now);
+                    connection.expect_blocks(request_id, call, (indexes, cache_rule), now);
                 }
                 self.send_request(connection, request_id, request, context);
             }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kvfence_client::Reason;
-use kvfence_client::state::{CallId, ConnectionId, RingOffer, Targets};
+use kvfence_client::state::{CacheRule, CallId, ConnectionId, RingOffer, Targets};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{Commit, Purpose, Reply, Request, ReservationId, Response};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
@@ -37,7 +38,7 @@ struct Upload {
 pub(super) struct Connection {
     socket: SocketId,
     /// Each with its call and the time of its request.
-    targets: Targets<(CallId, Timestamp)>,
+    targets: Targets<(CallId, Timestamp, CacheRule)>,
     uploads: VecDeque<Upload>,
     /// The payload offsets of both streams at the last tick.
     ticked_offsets: [u64; 2],
@@ -59,10 +60,10 @@ impl Connection {
         &mut self,
         request_id: u64,
         call: CallId,
-        indexes: Vec<usize>,
+        (indexes, cache_rule): (Vec<usize>, CacheRule),
         sent_at: Timestamp,
     ) {
-        self.targets.insert(request_id, (call, sent_at), indexes);
+        self.targets.insert(request_id, (call, sent_at, cache_rule), indexes);
     }
 }
 
@@ -132,6 +133,12 @@ impl Client {
                 }
             }
             Request::Probe { purpose: Purpose::Recheck, .. } => context.count_event("rechecks"),
+            Request::Get { redirection: Redirection::Followed { .. }, .. } => {
+                context.checker.counters.redirected_get_count += 1
+            }
+            Request::Get { redirection: Redirection::ReplicaAbsent, .. } => {
+                context.checker.counters.absent_replica_count += 1
+            }
             Request::Ping { .. } => context.count_event("pings"),
             Request::GetLinkRate => context.count_event("link requests"),
             Request::GetRing => context.count_event("ring requests"),
@@ -149,7 +156,7 @@ impl Client {
         context: &mut Context,
     ) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let is_cached = |(call, _): &(CallId, _), index| {
+        let is_cached = |(call, ..): &(CallId, _, _), index| {
             self.calls
                 .get(call)
                 .is_some_and(|call| has_copy(self.host, &call.request.keys, index, epoch, context))
@@ -282,7 +289,8 @@ impl Client {
     ) -> Option<()> {
         let &Reply::Block { index: position, mut grant, key, mut commit } = reply else { return None };
         let (now, connection) = (context.network.read_clock(self.host), self.connections.get_mut(&id)?);
-        let ((call, sent_at), index) = connection.targets.take_block(request_id, position as usize)?;
+        let ((call, sent_at, cache_rule), index) =
+            connection.targets.take_block(request_id, position as usize)?;
         inject_age_defect(&mut commit, context);
         match context.settings.defect {
             Some(Defect::SkipChecksum) => commit.checksum = Checksum::compute(&key, payload),
@@ -296,6 +304,7 @@ impl Client {
             && let Some(cache) = context.host_caches.get_mut(&self.host)
         {
             let namespace = self.calls[&call].request.keys.identity().namespace();
+            (grant.epoch, commit) = cache_rule.name_copy(position as usize, grant.epoch, commit);
             cache.insert(
                 namespace,
                 key,

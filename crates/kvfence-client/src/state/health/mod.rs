@@ -124,7 +124,7 @@ impl Health {
     }
 
     pub(super) fn get_cache_weight(&self, id: NodeId) -> CacheWeight {
-        self.nodes[&id].cache_weight
+        self.nodes.get(&id).map(|node| node.cache_weight).unwrap_or_default()
     }
 
     /// Records that a get has taken, or is announced to wait, `duration`. A long one prompts a ping, which shows that

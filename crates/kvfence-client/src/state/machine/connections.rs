@@ -172,7 +172,7 @@ impl State {
                         reason: Reason::Overloaded,
                     });
                 } else if self.context.settings.has_host_cache && restore.may_withdraw(get) {
-                    let epoch = self.context.pool.get_epoch(node);
+                    let epoch = restore.find_cache_epoch(get).unwrap_or(self.context.pool.get_epoch(node));
                     self.context.actions.push_back(Action::Withdraw { connection: id, request_id, epoch });
                 }
             }

@@ -153,8 +153,8 @@ impl State {
                     .get_table(id)
                     .take_block(request_id, index as usize)
                     .ok_or(UnexpectedReply)?;
-                self.update_restore(call, |restore, _| {
-                    restore.handle_admission(index, Admission::Absent, responder)
+                self.update_restore(call, |restore, context| {
+                    restore.handle_admission(index, Admission::Absent, responder, context)
                 });
             }
             Reply::Unread { index, cause } => {
@@ -194,7 +194,9 @@ impl State {
         self.update_restore(call, |restore, context| {
             restore.blocks_mut().record_node_delay(wait + context.pool.get_min_round_trip(responder.node));
             for (index, &admission) in indexes.into_iter().zip(admissions) {
-                index.into_iter().for_each(|index| restore.handle_admission(index, admission, responder));
+                index
+                    .into_iter()
+                    .for_each(|index| restore.handle_admission(index, admission, responder, context));
             }
         });
     }

@@ -8,6 +8,7 @@ use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
 
 use super::locator::Locator;
+use super::redirects::Redirects;
 use super::steps::{ReadBlocks, ReadStep};
 use crate::outcome::Reason;
 use crate::state::action::{Action, ConnectionId, NodeId};
@@ -74,6 +75,7 @@ pub(super) struct Fetcher {
     /// By index, the wait that the node of a located block has announced.
     waits: Vec<Duration>,
     gets: Vec<SentGet>,
+    pub(super) redirects: Redirects,
 }
 
 impl Fetcher {
@@ -102,12 +104,13 @@ impl Fetcher {
         let max_wait = (blocks.request().timeout / WAIT_DIVISOR).min(remaining_time);
         let (mut gets, mut next_index, mut room) = (Groups::default(), 0, None);
         while let Some(index) = blocks.find_located(next_index)
-            && index < end.min(blocks.frontier())
+            && index < end.max(self.redirects.find_end()).min(blocks.frontier())
             && blocks.is_needed(index)
         {
             let node = blocks.get_node(index);
             next_index = index + 1;
             match context.find_failure(node) {
+                Some(_) if self.redirects.return_block(index, false, blocks) => next_index = index,
                 Some(Reason::QueueFull) => blocks.settle(index, Reason::QueueFull),
                 Some(_) => locator.relocate_block(index, blocks),
                 None if self.waits.get(index).is_some_and(|&wait| wait > max_wait) => {
@@ -130,11 +133,14 @@ impl Fetcher {
         &mut self,
         gets: Groups,
         is_probed: bool,
-        blocks: &Blocks,
+        blocks: &ReadBlocks,
         context: &mut Context,
     ) {
         for (node, indexes) in gets.into_chain_order() {
-            self.send_node_gets(node, &indexes, is_probed, blocks, context);
+            let parts = indexes.chunk_by(|&first, &second| self.redirects.may_share_get(first, second));
+            for part in Vec::from_iter(parts) {
+                self.send_node_gets(node, part, is_probed, blocks, context);
+            }
         }
     }
 
@@ -144,7 +150,7 @@ impl Fetcher {
         node: NodeId,
         indexes: &[usize],
         is_probed: bool,
-        blocks: &Blocks,
+        blocks: &ReadBlocks,
         context: &mut Context,
     ) {
         let (call, now, block_bytes, timeout) =
@@ -158,14 +164,19 @@ impl Fetcher {
             && indexes.len() <= MAX_REQUEST_BLOCKS
             && context.pool.count_download_bytes(node) == 0;
         let max_wait = if is_only_get { timeout.mul_f64(START_SHARE) } else { timeout };
-        let (cache_weight, epoch) = (context.health.get_cache_weight(node), context.pool.get_epoch(node));
+        let epoch = context.pool.get_epoch(node);
         let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
         for (part_index, &connection) in connections.iter().enumerate() {
             for part in
                 indexes[get_boundary(part_index)..get_boundary(part_index + 1)].chunks(MAX_REQUEST_BLOCKS)
             {
-                let request =
-                    Request::Get { batch: blocks.create_batch(epoch, part, now), max_wait, is_probed };
+                let (redirection, cache_rule) = self.redirects.prepare_get(part, blocks, context);
+                let request = Request::Get {
+                    batch: blocks.create_batch(epoch, part, now),
+                    max_wait,
+                    is_probed,
+                    redirection,
+                };
                 let get = Get {
                     call,
                     indexes: part.iter().copied().map(Some).collect(),
@@ -180,7 +191,7 @@ impl Fetcher {
                         request,
                         call,
                         indexes: part.to_vec(),
-                        cache_weight,
+                        cache_rule,
                     });
                 self.gets.push(SentGet { first_index: part[0], node, connection, request_id });
             }

@@ -8,6 +8,7 @@
 
 mod fetcher;
 mod locator;
+mod redirects;
 mod steps;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ use fetcher::{Fetcher, Groups, is_idle};
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::{Admission, Commit, Request, UnreadCause};
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use locator::{Locator, Query};
 use steps::{ReadBlocks, ReadStep};
@@ -160,6 +162,11 @@ impl Restore {
             && get.indexes.iter().flatten().all(|&index| self.blocks.is_first_attempt(index))
     }
 
+    /// Returns the epoch under which the host cache keeps the blocks of `get`, unless that is its node's.
+    pub(super) fn find_cache_epoch(&self, get: &Get) -> Option<Epoch> {
+        self.fetcher.redirects.find_cache_epoch(*get.indexes.iter().flatten().next()?, &self.blocks)
+    }
+
     /// Probes the blocks of a withdrawn get, so that they can come from the host cache.
     pub(super) fn handle_withdrawn(
         &mut self,
@@ -168,7 +175,10 @@ impl Restore {
         context: &mut Context,
     ) {
         self.fetcher.remove_get(get);
-        indexes.iter().for_each(|&index| _ = self.blocks.count_retry(index));
+        for &index in indexes {
+            self.blocks.count_retry(index);
+            self.fetcher.redirects.return_block(index, false, &mut self.blocks);
+        }
         self.handle_cache_check(&Vec::from_iter(indexes.iter().map(|&index| (index, true))), context);
     }
 
@@ -211,9 +221,22 @@ impl Restore {
     }
 
     /// Handles a get's answer for block `index`. A block that was removed while it was queued is `Absent` too.
-    pub(super) fn handle_admission(&mut self, index: usize, admission: Admission, responder: Responder) {
+    pub(super) fn handle_admission(
+        &mut self,
+        index: usize,
+        admission: Admission,
+        responder: Responder,
+        context: &Context,
+    ) {
+        let redirects = &mut self.fetcher.redirects;
         match admission {
             Admission::Queued => self.blocks.set_step(index, ReadStep::Fetching),
+            Admission::Redirected(redirect) => {
+                if !redirects.follow_redirect(index, redirect, &mut self.blocks, context) {
+                    self.blocks.settle(index, Reason::NodeError);
+                }
+            }
+            _ if redirects.return_block(index, admission == Admission::Absent, &mut self.blocks) => {}
             Admission::Refused => self.blocks.settle(index, Reason::Overloaded),
             Admission::Absent => {
                 if self.blocks.get_step(index) == ReadStep::Requested {
@@ -234,7 +257,9 @@ impl Restore {
             UnreadCause::DiskFailed => Reason::DiskFailed,
             UnreadCause::Overloaded => Reason::Overloaded,
         };
-        self.blocks.settle(index, reason);
+        if !self.fetcher.redirects.return_block(index, true, &mut self.blocks) {
+            self.blocks.settle(index, reason);
+        }
     }
 
     pub(super) fn handle_failure(&mut self, awaited: &AwaitedBlocks, failure: Failure) {
@@ -243,6 +268,8 @@ impl Restore {
             if awaited.kind == RequestKind::Probe {
                 self.locator.record_probe_end(index, failure.responder.node, &mut self.blocks);
                 self.locator.record_failure(index, failure, &mut self.blocks);
+            } else if self.fetcher.redirects.return_block(index, false, &mut self.blocks) {
+                continue;
             } else if step == ReadStep::Requested && failure.recovery != Recovery::GiveUp {
                 self.blocks.set_step(index, ReadStep::Unlocated);
                 self.locator.record_failure(index, failure, &mut self.blocks);

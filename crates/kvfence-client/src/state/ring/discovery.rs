@@ -48,6 +48,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 pub(in crate::state) type Failure = (Reason, Option<String>);
 
 /// What [`Discovery`] needs done.
+#[allow(clippy::large_enum_variant, reason = "each event is handled at once")]
 pub(in crate::state) enum DiscoveryEvent {
     /// Sends `GetRing` to `node`, or else to any usable member. Answered by [`Discovery::handle_answer`].
     AskMember {

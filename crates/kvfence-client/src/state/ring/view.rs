@@ -83,6 +83,11 @@ impl View {
         self.ring.members.iter().position(|member| member.epoch == epoch).map(|index| self.nodes[index])
     }
 
+    pub(in crate::state) fn find_incarnation(&self, incarnation: u64) -> Option<NodeId> {
+        let index = self.ring.members.iter().position(|member| member.epoch.incarnation == incarnation)?;
+        Some(self.nodes[index])
+    }
+
     /// Returns the first member for `key` in any state, or `None` for an empty ring.
     pub(in crate::state) fn find_owner(&self, key: &BlockKey) -> Option<NodeId> {
         self.ranking.find_owner(key.to_short_hash()).map(|index| self.nodes[index])

@@ -16,6 +16,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_BLOCKS, MAX_REQUEST_BYTES};
 use kvfence_core::message::purge::PurgeRequest;
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{
     Admission, Batch, CommitOutcome, Purpose, Refusal, Rejection, Reply, Request, ReservationId,
     ReserveOutcome, Response,
@@ -109,7 +110,7 @@ fn create_batch(namespace: &Namespace, numbers: &[u64]) -> Batch {
 }
 
 fn create_get(batch: Batch) -> Request {
-    Request::Get { batch, max_wait: Duration::MAX, is_probed: false }
+    Request::Get { batch, max_wait: Duration::MAX, is_probed: false, redirection: Redirection::Forbidden }
 }
 
 fn create_lookup(batch: Batch) -> Request {

@@ -111,6 +111,9 @@ impl Fetch {
             block.namespace.validate().map_err(|_| Outcome::Failed)?;
             let result = match self.is_purged(handover, offer_index)? {
                 true => None,
+                false if block.is_replica => {
+                    Some(handover.store.reserve_replica(block, self.sender, self.listed_at, now))
+                }
                 false => {
                     let name = (&block.namespace, &block.key);
                     Some(handover.store.reserve_moved(
@@ -279,7 +282,10 @@ impl Fetch {
         );
         // The checksum is the writer's, and is bound to the key that this node reserved.
         let outcome = reservation.commit(commit.checksum, now);
-        handover.counters.received_blocks.inc_by((outcome == CommitOutcome::Committed).into());
+        handover
+            .counters
+            .received_blocks
+            .inc_by((outcome == CommitOutcome::Committed && !block.is_replica).into());
         if outcome == CommitOutcome::Committed {
             handover.handle_commit(self.sender);
         }

@@ -16,6 +16,14 @@ pub(super) struct Entry {
     pub(super) is_required: bool,
     /// Whether the copy was only on a drive. It then waits for all copies in memory.
     pub(super) is_on_disk: bool,
+    /// Whether the copy stays, and the receiver gets a replica.
+    pub(super) is_replica: bool,
+}
+
+impl Entry {
+    fn new(handle: BlockHandle) -> Self {
+        Self { handle, is_required: false, is_on_disk: false, is_replica: false }
+    }
 }
 
 /// The required entries, and the copies that have no target at all.
@@ -128,7 +136,7 @@ impl Router {
             // A joiner is ready only with its blocks, although readers would find these without it.
             let is_for_joiner =
                 matches!(role, Role::Substitute { first_target } if self.is_in_transit(first_target));
-            plan.add_copy(store, Entry { handle, is_required: is_for_joiner, is_on_disk: false }, role);
+            plan.add_copy(store, Entry { is_required: is_for_joiner, ..Entry::new(handle) }, role);
         }
         plan
     }
@@ -143,7 +151,7 @@ impl Router {
         group_by_run(&mut copies);
         copies.sort_by_key(|(_, role)| matches!(role, Role::Substitute { .. }));
         for (handle, role) in copies {
-            plan.add_copy(store, Entry { handle, is_required: false, is_on_disk: true }, role);
+            plan.add_copy(store, Entry { is_on_disk: true, ..Entry::new(handle) }, role);
         }
     }
 
@@ -151,11 +159,21 @@ impl Router {
     pub(super) fn route_copies(&self, store: &BlockStore, handles: &[BlockHandle]) -> Plan {
         let mut plan = Plan::default();
         for &handle in handles {
-            plan.add_copy(
-                store,
-                Entry { handle, is_required: false, is_on_disk: false },
-                self.find_role(handle.placement),
-            );
+            plan.add_copy(store, Entry::new(handle), self.find_role(handle.placement));
+        }
+        plan
+    }
+
+    /// Plans a replica on the last target for each copy of which the node is the first one.
+    pub(super) fn route_replicas(&self, handles: &[BlockHandle]) -> Plan {
+        let mut plan = Plan::default();
+        for &handle in handles {
+            if let [first_target, .., last_target] = self.view.list_targets(handle.placement)[..]
+                && Some(first_target) == self.view.own_index()
+            {
+                let queue = plan.queues.entry(last_target).or_default();
+                queue.in_memory.push_back(Entry { is_replica: true, ..Entry::new(handle) });
+            }
         }
         plan
     }

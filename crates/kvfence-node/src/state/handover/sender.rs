@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::message::moves::{Decision, Offer, Receipt};
+use kvfence_core::message::moves::{Decision, Offer, OfferedBlock, Receipt};
 use kvfence_core::ring::{Epoch, Member, MemberState};
 use kvfence_core::time::Timestamp;
 
@@ -149,15 +149,15 @@ impl Sender {
     }
 
     /// Appends copies that [`Self::get_router`] has routed. Those of a substitute share one announcement in each
-    /// interval, except with `has_max_age`: a duplicate inherits the first target's age only until that copy expires.
+    /// interval, unless they are `is_urgent`.
     pub(super) fn handle_copies(
         &mut self,
         plan: Plan,
-        has_max_age: bool,
+        is_urgent: bool,
         timers: &mut TimerTable,
         now: Timestamp,
     ) {
-        let is_urgent = has_max_age || !plan.required.is_empty();
+        let is_urgent = is_urgent || !plan.required.is_empty();
         for epoch in self.add_plan(plan).into_iter().filter(|_| is_urgent) {
             timers.shorten(Timer::Announcement(epoch), now + URGENT_DELAY);
         }
@@ -263,11 +263,17 @@ impl Sender {
         let Some(offer) = destination.offer.take_if(is_answered) else { return };
         let targets_version = self.router.view().targets_version();
         for (entry @ Entry { handle, .. }, decision) in offer.entries.into_iter().zip(receipt.decisions) {
+            if let Decision::Held { higher_age: Some(age) } = decision {
+                store.raise_age(handle, age, offer.created_at);
+            }
             let (is_redundant, counter) = match decision {
-                Decision::Held { higher_age } => {
-                    higher_age.inspect(|&age| store.raise_age(handle, age, offer.created_at));
-                    (true, &counters.delivered_blocks)
+                Decision::Held { .. } if entry.is_replica => {
+                    counters.replicated_blocks.inc();
+                    store.confirm_replica(handle, receiver);
+                    continue;
                 }
+                _ if entry.is_replica => continue,
+                Decision::Held { .. } => (true, &counters.delivered_blocks),
                 Decision::Declined => (false, &counters.declined_blocks),
                 // The copy is not lost, and may be evicted first.
                 Decision::Purged => (true, &counters.declined_blocks),
@@ -311,7 +317,8 @@ impl Sender {
         let (mut entries, is_on_disk) = (Vec::new(), destination.queue.in_memory.is_empty());
         for _ in 0..MAX_ENTRIES_PER_LOCK {
             let Some(entry) = destination.queue.select_part(is_on_disk).pop_front() else { break };
-            let Some(block) = store.export_block(entry.handle, now) else {
+            let block = store.export_block(entry.handle, now);
+            let Some(block) = block.filter(|block| !(entry.is_replica && block.is_on_disk)) else {
                 self.required.remove(entry);
                 continue;
             };
@@ -322,7 +329,7 @@ impl Sender {
                 destination.queue.on_disk.push_front(evicted_entry);
                 continue;
             }
-            offer.blocks.push(block);
+            offer.blocks.push(OfferedBlock { is_replica: entry.is_replica, ..block });
             entries.push(entry);
             if entries.len() == MAX_OFFER_BLOCKS {
                 break;

@@ -6,6 +6,7 @@ mod drains;
 mod interruptions;
 mod joins;
 mod random_histories;
+mod replicas;
 mod reservation_limits;
 mod safety;
 mod slow_transfers;

@@ -15,6 +15,9 @@ use super::types::{ConnectionId, TransferId};
 /// A saturated thread sheds writes while its queued payload needs longer than this.
 const MAX_THREAD_BACKLOG: Duration = Duration::from_millis(50);
 
+/// Delivered payload counts as in flight until the next report, whose timer has this resolution.
+const REPORT_DELAY: Duration = Duration::from_millis(1);
+
 /// While the link has a limit, all clients test it at once. This many hosts suffice, also if one has a slow link itself.
 const MAX_TRIAL_COUNT: usize = 2;
 
@@ -104,11 +107,11 @@ impl Backlog {
         Duration::try_from_secs_f64(byte_count as f64 / rate).unwrap_or(Duration::MAX)
     }
 
-    /// Returns the time until `new_bytes` more of the tenant are sent. Each competitor sends as much meanwhile.
-    fn estimate_time(&self, new_bytes: u64, competitor_count: usize) -> Duration {
+    /// Returns the payload that is sent until `new_bytes` more of the tenant are. Each competitor sends as much meanwhile.
+    fn count_bytes(&self, new_bytes: u64, competitor_count: usize) -> u64 {
         let own_bytes = self.own_bytes + new_bytes;
         let other_bytes = self.other_bytes.min(own_bytes.saturating_mul(competitor_count as u64));
-        self.convert_bytes(self.in_flight_bytes + own_bytes + other_bytes)
+        self.in_flight_bytes + own_bytes + other_bytes
     }
 
     fn estimate_drain_time(&self) -> Duration {
@@ -124,7 +127,9 @@ struct Forecast {
 
 impl Forecast {
     fn estimate_time(&self, new_bytes: u64) -> Duration {
-        let times = self.backlogs.map(|backlog| backlog.estimate_time(new_bytes, self.competitor_count));
+        let times = self
+            .backlogs
+            .map(|backlog| backlog.convert_bytes(backlog.count_bytes(new_bytes, self.competitor_count)));
         times.into_iter().max().unwrap_or_default()
     }
 }
@@ -133,6 +138,21 @@ impl Scheduler {
     /// Returns the time after which a get of `tenant` on `connection` would start.
     pub fn estimate_wait(&self, connection: ConnectionId, tenant: &Tenant, now: Timestamp) -> Duration {
         self.create_forecast(connection, tenant, now).estimate_time(0)
+    }
+
+    /// Returns the payload that the link carries before a get of `tenant` on `connection`. Unlike the wait, it needs no
+    /// estimate of the rate, which a link lacks until it has been saturated.
+    pub fn count_link_backlog(&self, connection: ConnectionId, tenant: &Tenant, now: Timestamp) -> u64 {
+        let uses_link = |flow: &Flow| !self.hosts[flow.host_index].is_same_host;
+        if !uses_link(&self.flows[connection]) {
+            return 0;
+        }
+        let (mut link, share) = (Backlog::default(), self.shares.find(tenant));
+        self.iter_backlogged_flows()
+            .filter(|flow| uses_link(flow) && !flow.is_stalled && !self.is_limited_by_route(flow, now))
+            .for_each(|flow| link.add_flow(flow, share));
+        let unreported_bytes = (self.link.mean_rate() * REPORT_DELAY.as_secs_f64()) as u64;
+        link.count_bytes(0, self.shares.count_competitors(share)).saturating_sub(unreported_bytes)
     }
 
     /// Returns the decaying sum of the payload that gets have asked for, whether queued or refused.

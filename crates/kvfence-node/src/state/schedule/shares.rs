@@ -8,7 +8,7 @@ const BURST_GRANT_COUNT: u64 = 16;
 /// Beyond this many tenants, those without a backlog are forgotten.
 const MAX_REMEMBERED_COUNT: usize = 1024;
 
-/// Whose share a transfer uses. `None` is the share of all pings.
+/// Whose share a transfer uses. `None` is the share of all pings and replicas.
 pub type Tenant = Option<Arc<str>>;
 
 /// The share of all moves to other nodes, which gets only what the other shares leave unless a drain is short of

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kvfence_core::credential::Rights;
 use kvfence_core::message::moves::MoveRequest;
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{Rejection, Reply};
 use kvfence_core::time::Timestamp;
 
@@ -42,8 +43,15 @@ impl NodeSession {
             MoveRequest::Get(mut batch) => {
                 let (block_bytes, max_wait) =
                     (self.check_batch(&mut batch, Rights::Member, queue_delay)?, Duration::MAX);
-                let get =
-                    GetRequest { request_id, batch, block_bytes, max_wait, is_probed: true, is_move: true };
+                let get = GetRequest {
+                    request_id,
+                    batch,
+                    block_bytes,
+                    max_wait,
+                    is_probed: true,
+                    redirection: Redirection::Forbidden,
+                    is_move: true,
+                };
                 admit_get(node, &mut self.transfers, get, now)
             }
         }

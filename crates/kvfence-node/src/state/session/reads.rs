@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{Admission, Batch, DiskProbe, Purpose, Rejection, Reply};
 use kvfence_core::time::Timestamp;
 
 use super::open_get::OpenGet;
+use super::redirects::Redirector;
 use super::transfer::{Transfer, check_read};
 use super::transfer_queue::TransferQueue;
 use crate::state::node::NodeState;
@@ -20,6 +22,7 @@ pub(super) struct GetRequest {
     pub(super) block_bytes: usize,
     pub(super) max_wait: Duration,
     pub(super) is_probed: bool,
+    pub(super) redirection: Redirection,
     /// See [`OpenGet::is_move`].
     pub(super) is_move: bool,
 }
@@ -59,27 +62,42 @@ pub(super) fn find_ages(node: &NodeState, batch: &Batch, now: Timestamp) -> Resu
 pub(super) fn admit_get(
     node: &NodeState,
     transfers: &mut TransferQueue,
-    GetRequest { request_id, batch, block_bytes, max_wait, is_probed, is_move }: GetRequest,
+    GetRequest { request_id, batch, block_bytes, max_wait, is_probed, redirection, is_move }: GetRequest,
     now: Timestamp,
 ) -> Result<Reply, Rejection> {
     let (store, _) = check_read(node, &batch, now + batch.timeout, now)?;
     let mut admissions = Vec::with_capacity(batch.keys.len());
     let (mut indexes, mut disk_indexes) = (VecDeque::new(), Vec::new());
-    let purpose = if is_probed { Purpose::Recheck } else { Purpose::Restore };
+    let is_use = !is_probed || matches!(redirection, Redirection::Followed { .. });
+    let purpose = if is_use { Purpose::Restore } else { Purpose::Recheck };
+    let mut redirector = Redirector::new((node, &store), transfers, (&batch, block_bytes), redirection, now);
+    let mut redirected_count = 0;
     for (index, copy) in (0..).zip(store.probe_batch(&batch, purpose, now)) {
         admissions.push(if copy.is_some() { Admission::Refused } else { Admission::Absent });
         match copy.filter(|_| index >= batch.context_count) {
-            Some(FoundCopy { disk_wait: None, .. }) => indexes.push_back(index),
+            Some(copy @ FoundCopy { disk_wait: None, .. }) => {
+                match redirector.redirect_block(&batch.keys[index as usize], copy, now) {
+                    Some(redirect) => {
+                        admissions[index as usize] = Admission::Redirected(redirect);
+                        redirected_count += 1;
+                    }
+                    None => indexes.push_back(index),
+                }
+            }
             Some(_) => disk_indexes.push(index),
             None => {}
         }
     }
+    redirector.finish();
+    // A replica is needed most when the link is full, so it does not wait for the gets as other moves do.
+    let is_for_replica =
+        is_move && batch.keys.first().is_some_and(|key| store.awaits_replica(&batch.namespace, key));
     let present_count = indexes.len() + disk_indexes.len();
     let is_link_reserved = node.reserve_link_for_drain(block_bytes, now);
     let may_queue = !transfers.is_full() && (is_move || !is_link_reserved);
     let get = OpenGet::new(request_id, batch, (block_bytes, is_move), transfers.memory_bytes(), now);
     let demand = Demand {
-        tenant: get.select_tenant(),
+        tenant: get.select_tenant().filter(|_| !is_for_replica),
         block_bytes: block_bytes as u64,
         block_count: if may_queue { indexes.len() } else { 0 },
         max_wait,
@@ -95,9 +113,10 @@ pub(super) fn admit_get(
     indexes.iter().chain(&disk_indexes).for_each(|&index| admissions[index as usize] = Admission::Queued);
     if !is_move {
         let counters = &node.metrics().counters;
-        counters
-            .get_misses
-            .inc_by((admissions.len() - get.batch.context_count as usize - present_count) as u64);
+        counters.get_misses.inc_by(
+            (admissions.len() - get.batch.context_count as usize - present_count - redirected_count) as u64,
+        );
+        counters.redirected_gets.inc_by(redirected_count as u64);
         counters.refused_gets.inc_by((present_count - block_count - disk_indexes.len()) as u64);
     }
     if block_count > 0 {

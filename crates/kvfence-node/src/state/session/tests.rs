@@ -6,6 +6,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::{PurgeHistory, PurgePosition};
 use kvfence_core::message::Admission;
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::ring::{Epoch, MemberState, Ring};
 
 use super::*;
@@ -36,7 +37,12 @@ fn create_batch() -> Batch {
 }
 
 fn create_get(is_probed: bool) -> Request {
-    Request::Get { batch: create_batch(), max_wait: Duration::MAX, is_probed }
+    Request::Get {
+        batch: create_batch(),
+        max_wait: Duration::MAX,
+        is_probed,
+        redirection: Redirection::Forbidden,
+    }
 }
 
 fn create_probe(purpose: Purpose) -> Request {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kvfence_core::eviction::UseKind;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
 use kvfence_core::message::{Batch, Commit, POPULARITY_PER_USE, Purpose};
 use kvfence_core::ring::Epoch;
@@ -29,6 +30,7 @@ pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct FoundCopy {
     pub(crate) commit: Commit,
+    pub(crate) placement: Placement,
     /// If the copy is only on a drive, the time after which its read would start.
     pub(crate) disk_wait: Option<Duration>,
 }
@@ -45,6 +47,8 @@ pub(super) struct State {
     pub(super) ring_view: Arc<RingView>,
     /// See [`BlockStore::take_unscanned`]. Each copy has the `targets_version` under which it was accepted.
     pub(super) unscanned_copies: Vec<(BlockHandle, u64)>,
+    /// See [`BlockStore::take_hot_copies`].
+    pub(super) hot_copies: Vec<BlockHandle>,
     /// Whether a scan is running, which could miss a copy that returns from a drive to memory.
     pub(super) is_scanning: bool,
 }
@@ -79,7 +83,11 @@ impl State {
             (probe.info, if purpose == Purpose::Restore { POPULARITY_PER_USE } else { 0 });
         let commit =
             create_commit((info.commit_id, info.checksum, info.age_origin), popularity, name.max_age, now);
-        Some(FoundCopy { commit, disk_wait: Some(if probe.is_readable { wait } else { Duration::ZERO }) })
+        Some(FoundCopy {
+            commit,
+            placement: info.placement,
+            disk_wait: Some(if probe.is_readable { wait } else { Duration::ZERO }),
+        })
     }
 
     /// Tells the disk tier about a use of a block that is in memory, which may then get a record.
@@ -114,6 +122,7 @@ impl BlockStore {
             applied_purge: purge_history.get_last_position(),
             ring_view: Arc::default(),
             unscanned_copies: Vec::new(),
+            hot_copies: Vec::new(),
             is_scanning: false,
         });
         let purge_history = RwLock::new(purge_history);
@@ -162,7 +171,7 @@ impl BlockStore {
         if purpose == Purpose::Restore {
             block.record_restore(now);
         }
-        let commit = block.describe_commit(name.max_age, now);
+        let (commit, placement) = (block.describe_commit(name.max_age, now), block.placement.load());
         state.index.advance_timestamp(now);
         match purpose {
             Purpose::Restore => state.index.record_use(name.id, UseKind::Read),
@@ -172,7 +181,7 @@ impl BlockStore {
         if purpose != Purpose::Recheck {
             state.record_memory_use(name);
         }
-        Some(FoundCopy { commit, disk_wait: None })
+        Some(FoundCopy { commit, placement, disk_wait: None })
     }
 
     /// Returns the block if it is in memory, pinned until the `Arc` is dropped, and its commit. It records no use.

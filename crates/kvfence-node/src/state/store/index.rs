@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use kvfence_core::eviction::{BlockId, EvictionLimit, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
+use kvfence_core::popularity::PopularityRank;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::state::WriteCause;
 use serde::Serialize;
@@ -20,6 +21,7 @@ use super::disk_link::{DiskLink, UNWRITTEN_SHARE_DIVISOR};
 use super::partition::{Partition, PartitionBlocks, PartitionId};
 use super::receipts::{CopyReceipt, ReceiptTable};
 use super::removals::RemovalLog;
+use super::replica_table::{Replica, ReplicaTable};
 use crate::arena::{Arena, Evacuation, SharedPage};
 use crate::evidence::RemovalCause;
 use kvfence_core::location::Placement;
@@ -60,6 +62,8 @@ struct Tenant {
 pub(super) enum Insertion {
     Put(PutContext),
     Move(UseHistory),
+    /// Like `Move`, but the first target has the record on a drive.
+    Replica(UseHistory),
     /// The copy returns from a drive.
     Read(PutContext),
 }
@@ -77,6 +81,7 @@ pub(super) struct Index {
     tenants: BTreeMap<Arc<str>, Tenant>,
     receipts: ReceiptTable,
     pub(super) removals: RemovalLog,
+    pub(super) replicas: ReplicaTable,
     disk: Option<DiskLink>,
     /// See [`Self::protect_read_burst`].
     read_burst_started_at: Option<u64>,
@@ -101,6 +106,7 @@ impl Index {
             total: Usage::default(),
             receipts: ReceiptTable::default(),
             removals: RemovalLog::default(),
+            replicas: ReplicaTable::default(),
             last_serial: 0,
             copy_serial: 0,
         }
@@ -137,9 +143,10 @@ impl Index {
         self.get(id).map(|block| block.create_handle(id)).or_else(find_on_disk)
     }
 
-    /// Offers the block with `id`, which is in memory, to the disk tier.
+    /// Offers the block with `id`, which is in memory, to the disk tier, unless it is a replica.
     pub(super) fn offer_to_disk(&self, id: BlockId, cause: WriteCause) {
         if let Some(disk) = &self.disk
+            && !self.replicas.is_replica(id)
             && let Some((block, history)) = self.get(id).zip(self.blocks.get_history(id))
         {
             disk.offer_block(block, history.position, cause, self.now);
@@ -257,14 +264,15 @@ impl Index {
             Insertion::Put(context) | Insertion::Read(context) => {
                 self.blocks.insert_block(id, block, size_bytes, PutContext { version, ..context });
             }
-            Insertion::Move(history) => {
+            Insertion::Move(history) | Insertion::Replica(history) => {
                 self.blocks.insert_moved_block(id, block, size_bytes, version, history)
             }
         }
-        self.offer_to_disk(
-            id,
-            if matches!(insertion, Insertion::Move(_)) { WriteCause::Move } else { WriteCause::Commit },
-        );
+        match insertion {
+            Insertion::Put(_) | Insertion::Read(_) => self.offer_to_disk(id, WriteCause::Commit),
+            Insertion::Move(_) => self.offer_to_disk(id, WriteCause::Move),
+            Insertion::Replica(_) => {}
+        }
         displaced
     }
 
@@ -294,10 +302,27 @@ impl Index {
         self.receipts.get(id)
     }
 
+    /// The copy is no replica afterwards.
     pub(super) fn set_receipt(&mut self, id: BlockId, receipt: Option<CopyReceipt>) {
         if let Some(block) = self.blocks.get_value(id) {
             self.receipts.set(block.partition.version.tenant, id, receipt);
+            self.replicas.remove_replica(id);
         }
+    }
+
+    /// Makes the block with `id` a replica, if it is in memory.
+    pub(super) fn keep_replica(&mut self, id: BlockId, receipt: CopyReceipt) {
+        let Some(block) = self.blocks.get_value(id) else { return };
+        let (tenant, footprint) = (block.partition.version.tenant, block.partition.footprint);
+        self.receipts.set(tenant, id, Some(receipt));
+        self.receipts.spare_copy(tenant, id);
+        self.replicas
+            .insert_replica(id, Replica { rank: block.popularity.load().to_rank(), tenant, footprint });
+    }
+
+    pub(super) fn find_coldest_replica(&mut self) -> Option<(PopularityRank, BlockId)> {
+        let get_block = |id| self.blocks.get_value(id).expect("a replica is in memory");
+        self.replicas.find_coldest(|id| get_block(id).popularity.load().to_rank())
     }
 
     /// Removes the block with `id` from memory. Its record stays.
@@ -306,6 +331,8 @@ impl Index {
         self.disk().inspect(|disk| disk.lock().cancel_write(block.to_disk_name()));
         let partition = &block.partition;
         self.receipts.set(partition.version.tenant, id, None);
+        self.replicas.remove_replica(id);
+        self.replicas.originals.remove(&id);
         let blocks = self.get_partition_blocks(partition.id);
         blocks.by_age.remove(&(block.age_origin.load(), id));
         let is_last = blocks.by_age.is_empty();

@@ -188,7 +188,7 @@ impl BlockStore {
             history: state.index.get_policy().get_history(handle.id)?,
         };
         let (namespace, key, commit_id) = (block.namespace().clone(), block.key, handle.commit_id);
-        Some(OfferedBlock { namespace, key, commit_id, metadata, is_on_disk: false })
+        Some(OfferedBlock { namespace, key, commit_id, metadata, is_on_disk: false, is_replica: false })
     }
 
     fn export_disk_block(
@@ -211,7 +211,14 @@ impl BlockStore {
             history: create_new_history(info.position),
         };
         let (namespace, key) = (name.namespace.clone(), *name.key);
-        Some(OfferedBlock { namespace, key, commit_id: handle.commit_id, metadata, is_on_disk: true })
+        Some(OfferedBlock {
+            namespace,
+            key,
+            commit_id: handle.commit_id,
+            metadata,
+            is_on_disk: true,
+            is_replica: false,
+        })
     }
 
     /// Replaces the copy's receipt. A receipt from other targets than the store's has no effect, because this node may

@@ -96,7 +96,9 @@ impl BlockStore {
         let usage = index.get_tenant_usage(tenant);
         if lacks_room(usage.reserved_bytes - usage.deferred_bytes) {
             return Err(match claim.source {
-                BlockSource::Writer(_) => NotReserved::Refused(Refusal::QuotaExceeded),
+                BlockSource::Writer(_) | BlockSource::Replica(_) => {
+                    NotReserved::Refused(Refusal::QuotaExceeded)
+                }
                 BlockSource::Node(_) | BlockSource::NodeToDisk(_) => {
                     NotReserved::LimitReached(Refusal::QuotaExceeded)
                 }

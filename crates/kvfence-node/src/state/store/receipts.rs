@@ -39,6 +39,11 @@ impl ReceiptTable {
         };
     }
 
+    /// Keeps the copy from being evicted first, until its receipt is set again.
+    pub(super) fn spare_copy(&mut self, tenant: u64, id: BlockId) {
+        self.redundant_copies.remove(&(tenant, id));
+    }
+
     /// Returns a copy that a target holds too, of `tenant` or else of any.
     pub(super) fn find_redundant_copy(&self, tenant: Option<u64>) -> Option<BlockId> {
         let range = (tenant.unwrap_or(0), 0)..=(tenant.unwrap_or(u64::MAX), BlockId::MAX);

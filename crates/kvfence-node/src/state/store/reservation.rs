@@ -20,6 +20,7 @@ use super::block_store::{BlockStore, State};
 use super::claims::{Abortable, Progress, StorePosition};
 use super::index::Insertion;
 use super::partition::Partition;
+use super::replicas::ReplicaSource;
 use super::ring_view::TargetCheck;
 use crate::arena::Allocation;
 
@@ -30,6 +31,7 @@ pub(super) enum BlockSource {
     Node(BlockMetadata),
     /// A moved block that passes through memory to this node's disk, and so may evict any block.
     NodeToDisk(BlockMetadata),
+    Replica(ReplicaSource),
 }
 
 impl BlockSource {
@@ -37,7 +39,9 @@ impl BlockSource {
     pub(super) fn get_eviction_limit(&self, has_disk: bool) -> Option<EvictionLimit> {
         match *self {
             Self::Writer(context) => (!has_disk).then_some(EvictionLimit::Put(context)),
-            Self::Node(metadata) => Some(EvictionLimit::Move(metadata.history)),
+            Self::Node(metadata) | Self::Replica(ReplicaSource { metadata, .. }) => {
+                Some(EvictionLimit::Move(metadata.history))
+            }
             Self::NodeToDisk(_) => None,
         }
     }
@@ -266,6 +270,9 @@ impl BlockStore {
             BlockSource::Node(metadata) | BlockSource::NodeToDisk(metadata) => {
                 (metadata, Insertion::Move(metadata.history))
             }
+            BlockSource::Replica(ReplicaSource { metadata, .. }) => {
+                (metadata, Insertion::Replica(metadata.history))
+            }
         };
         let block = CommittedBlock {
             partition: claim.partition.clone(),
@@ -280,7 +287,10 @@ impl BlockStore {
         };
         let commit = block.describe_commit(name.max_age, now);
         let displaced = state.index.insert(claim.id, block, insertion);
-        state.record_acceptance(claim.id, claim.check);
+        if !matches!(claim.source, BlockSource::Replica(source) if state.keep_replica(claim.id, claim.check, source))
+        {
+            state.record_acceptance(claim.id, claim.check);
+        }
         claim.stage = ClaimStage::Committed;
         drop((state, displaced));
         Ok(commit)
@@ -289,7 +299,7 @@ impl BlockStore {
 
 impl State {
     /// Records a put or a move of the block with `id`, which is present. Its caller relies on this copy from now on, so
-    /// the copy must have a placement of which the node is a target. An offered placement always wins, or two nodes could
+    /// the copy must have a placement of which the node is a target. The placement of a move always wins, or two nodes could
     /// each hold a receipt from the other.
     pub(super) fn confirm_duplicate(
         &mut self,
@@ -304,11 +314,15 @@ impl State {
         if is_writer {
             self.index.record_use(id, UseKind::DuplicatePut);
         }
-        let is_kept =
-            is_writer && (held_placement == check.placement() || self.ring_view.is_target(held_placement));
+        let is_kept = !matches!(source, BlockSource::Node(_) | BlockSource::NodeToDisk(_))
+            && (held_placement == check.placement() || self.ring_view.is_target(held_placement));
         if !is_kept {
             self.index.set_placement(id, check.placement());
             self.record_acceptance(id, check);
+        } else if let &BlockSource::Replica(source) = source
+            && held_placement == check.placement()
+        {
+            self.keep_replica(id, check, source);
         }
         age_origin.inspect(|&origin| self.index.raise_age(id, origin));
     }

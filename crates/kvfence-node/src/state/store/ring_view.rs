@@ -20,6 +20,10 @@ impl TargetCheck {
         self.placement
     }
 
+    pub(super) fn is_first_target(&self) -> bool {
+        self.is_first_target
+    }
+
     /// The [`RingView::targets_version`] of the check.
     pub(super) fn targets_version(&self) -> u64 {
         self.targets_version

@@ -1,5 +1,6 @@
 //! An expected failure: the socket of a stopped reader on the node's host refers to pages that the arena has replaced.
 
+use kvfence_core::message::redirects::Redirection;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
@@ -16,7 +17,17 @@ async fn eviction_frees_a_block_in_the_socket_of_a_stopped_reader() {
     let mut reader = node.connect().await;
     reader.put(&namespace, 1).await;
     let batch = create_batch(&namespace, &[1; 64]);
-    reader.send(&Request::Get { batch, max_wait: Duration::MAX, is_probed: true }, &[]).await;
+    reader
+        .send(
+            &Request::Get {
+                batch,
+                max_wait: Duration::MAX,
+                is_probed: true,
+                redirection: Redirection::Forbidden,
+            },
+            &[],
+        )
+        .await;
     node.wait_until(|status| status.connection_count == 0).await;
 
     let store = node.node.state().get_store().unwrap();

@@ -1,6 +1,7 @@
 //! Gets and pings with payload: admission, order, chunks and cancellation.
 
 use kvfence_core::limits::MAX_PING_BYTES;
+use kvfence_core::message::redirects::Redirection;
 
 use super::*;
 use crate::state::schedule::{Delivery, Demand, Route};
@@ -140,7 +141,8 @@ async fn a_connection_with_a_full_queue_has_its_gets_refused() {
     let Connection { mut receiver, mut sender } = client.0;
     // The last gets wait long in the socket. Only probed gets are exempt from shedding by queue delay.
     let batch = create_batch(&namespace, &[1; MAX_REQUEST_BLOCKS]);
-    let get = Request::Get { batch, max_wait: Duration::MAX, is_probed: true };
+    let get =
+        Request::Get { batch, max_wait: Duration::MAX, is_probed: true, redirection: Redirection::Forbidden };
     for _ in 0..get_count {
         sender.queue(1, &get, 0);
     }
@@ -171,7 +173,17 @@ async fn paused_readers_neither_delay_another_reader_nor_count_in_its_wait() {
     }
     node.wait_until(|status| status.link.stalled_connection_count == 4).await;
     let batch = create_batch(&namespace, &[1]);
-    client.send(&Request::Get { batch, max_wait: Duration::ZERO, is_probed: false }, &[]).await;
+    client
+        .send(
+            &Request::Get {
+                batch,
+                max_wait: Duration::ZERO,
+                is_probed: false,
+                redirection: Redirection::Forbidden,
+            },
+            &[],
+        )
+        .await;
     assert_eq!(client.receive_admissions().await, [Admission::Queued]);
     client.expect_block(&namespace, 1).await;
     node.wait_until(|status| status.connection_count == 5 && status.link.unread_bytes > 0).await;

@@ -18,7 +18,7 @@ use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use crate::state::handover::{Exchange, Handover, MoveCounters, POLL_INTERVAL, Progress};
-use crate::state::store::{BlockStore, Policies, Reservation, StoreContext};
+use crate::state::store::{BlockStore, OtherCopy, Policies, Reservation, StoreContext};
 use crate::test_support::*;
 
 /// More than one offer for each pair of nodes.
@@ -250,6 +250,11 @@ impl Cluster {
         keys.iter().for_each(|key| {
             _ = self.nodes[index].store.probe(&self.namespace, key, Purpose::Restore, self.now)
         });
+    }
+
+    /// Does what a get behind a backlog does.
+    pub fn find_other_copy(&self, index: usize, number: u64) -> OtherCopy {
+        self.nodes[index].store.find_other_copy((&self.namespace, &create_key(number)), true, self.now)
     }
 
     pub fn find_age(&self, index: usize, number: u64) -> Option<Duration> {

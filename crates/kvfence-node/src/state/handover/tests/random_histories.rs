@@ -95,6 +95,14 @@ impl History {
         }
     }
 
+    /// Makes a block hot on one member, whatever its part in the block's placement.
+    fn heat_block(&mut self) {
+        let (index, number) =
+            (*self.member_indexes.choose(&mut self.random).unwrap(), self.random.random_range(0..KEY_COUNT));
+        self.cluster.record_reads(index, &[create_key(number); 10]);
+        self.cluster.find_other_copy(index, number);
+    }
+
     fn has_other_staying_member(&self, index: usize) -> bool {
         self.member_indexes.iter().any(|&other| other != index && !self.cluster.nodes[other].is_leaving)
     }
@@ -232,22 +240,37 @@ impl History {
     }
 }
 
-/// `KVFENCE_SEED_COUNT` runs more histories.
-#[test]
-fn confirmed_block_is_never_absent_from_all_candidates() {
+/// `KVFENCE_SEED_COUNT` runs more histories. Returns the mean number of replicas in one.
+fn run_histories(has_hot_blocks: bool) -> u64 {
     let seed_count = std::env::var("KVFENCE_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
-    let (mut checked_count, mut moved_count, mut departure_count) = (0, 0, 0);
+    let (mut checked_count, mut moved_count, mut departure_count, mut replica_count) = (0, 0, 0, 0);
     for seed in 0..seed_count {
         let mut history = History::new(seed);
         for _ in 0..STEP_COUNT {
             history.run_step();
+            if has_hot_blocks {
+                history.heat_block();
+            }
             history.check_lookups(seed);
         }
         history.check_convergence(seed);
         checked_count += history.checked_count;
         moved_count += history.cluster.counters.received_blocks.get();
+        replica_count += history.cluster.counters.replicated_blocks.get();
         departure_count += history.cluster.nodes.len() - history.member_indexes.len();
     }
     println!("{checked_count} lookups, {moved_count} moved blocks, {departure_count} departures");
     assert!(moved_count > 10 * seed_count && departure_count as u64 > seed_count);
+    replica_count / seed_count
+}
+
+#[test]
+fn confirmed_block_is_never_absent_from_all_candidates() {
+    run_histories(false);
+}
+
+#[test]
+fn replicas_hide_no_confirmed_block() {
+    let replica_count = run_histories(true);
+    assert!(replica_count >= 2, "{replica_count}");
 }

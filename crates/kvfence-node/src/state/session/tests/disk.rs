@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{ReserveOutcome, UnreadCause, WAITING_INTERVAL};
 use kvfence_disk::block::BlockName;
 use kvfence_disk::completion::ReadCompletion;
@@ -132,8 +133,12 @@ impl Fixture {
     }
 
     fn send_get(&mut self, request_id: u64, numbers: impl IntoIterator<Item = u64>) {
-        let get =
-            Request::Get { batch: create_disk_batch(numbers), max_wait: Duration::MAX, is_probed: false };
+        let get = Request::Get {
+            batch: create_disk_batch(numbers),
+            max_wait: Duration::MAX,
+            is_probed: false,
+            redirection: Redirection::Forbidden,
+        };
         let Some(Reply::Admitted { admissions, .. }) = self.send_request(request_id, get) else {
             panic!("the get is rejected")
         };
