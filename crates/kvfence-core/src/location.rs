@@ -24,12 +24,6 @@ impl Placement {
         Self { run_hash: run_key.to_short_hash(), anchor_hash: anchor_key.to_short_hash() }
     }
 
-    /// Returns this placement with another anchor.
-    #[must_use]
-    pub fn with_anchor(self, anchor_key: &BlockKey) -> Self {
-        Self { anchor_hash: anchor_key.to_short_hash(), ..self }
-    }
-
     /// Returns the placement of a run that begins with `run_key` and has not split.
     pub fn from_run_key(run_key: &BlockKey) -> Self {
         Self::new(run_key, run_key)

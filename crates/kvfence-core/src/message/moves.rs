@@ -57,8 +57,6 @@ pub struct OfferedBlock {
     pub is_on_disk: bool,
     /// Whether the sender, which is the first target, keeps its copy and will redirect readers to the receiver's.
     pub is_replica: bool,
-    /// The decaying sum of the payload that the sender has queued for readers.
-    pub sender_demand: u64,
 }
 
 /// The receiver's decisions on the blocks of an [`Offer`]. The epochs of the request and the offer's id bind it to

@@ -82,13 +82,8 @@ impl Redirects {
         let node = blocks.get_node(indexes[0]);
         // Each redirect costs a round trip, and so does the way back.
         let round_trip = context.pool.get_min_round_trip(node);
-        let cost_bytes = (context.download_window.rate.bytes_per_second()
-            * round_trip.as_secs_f64()
-            * kvfence_core::read_setting!("COST", 1)) as u64;
-        let cost_bytes = cost_bytes.max(
-            (kvfence_core::read_setting!("BLOCKS", MIN_BACKLOG_BLOCK_COUNT) as u64)
-                * blocks.block_bytes() as u64,
-        );
+        let cost_bytes = (context.download_window.rate.bytes_per_second() * round_trip.as_secs_f64()) as u64;
+        let cost_bytes = cost_bytes.max(MIN_BACKLOG_BLOCK_COUNT * blocks.block_bytes() as u64);
         if let Some(Origin { node: origin, epoch, backlog_bytes }) = self.find_origin(indexes[0], blocks) {
             let commits = indexes.iter().map(|index| self.0[index].1).collect();
             let rule = CacheRule::for_replicas(context.health.get_cache_weight(origin), epoch, commits);

@@ -55,7 +55,6 @@ pub(super) struct Fetch {
     /// Whether a put in progress here holds a block's key or its room, or the disk's write budget is used up. That will
     /// end, so the offer is repeated.
     has_open_put: bool,
-    is_run_accepted: Option<(kvfence_core::location::Placement, bool)>,
 }
 
 impl Fetch {
@@ -72,7 +71,6 @@ impl Fetch {
             is_awaiting_admission: false,
             is_incomplete: false,
             has_open_put: false,
-            is_run_accepted: None,
         }
     }
 
@@ -113,13 +111,9 @@ impl Fetch {
             block.namespace.validate().map_err(|_| Outcome::Failed)?;
             let result = match self.is_purged(handover, offer_index)? {
                 true => None,
-                false if block.is_replica => Some(handover.store.reserve_replica(
-                    block,
-                    &mut self.is_run_accepted,
-                    self.sender,
-                    self.listed_at,
-                    now,
-                )),
+                false if block.is_replica => {
+                    Some(handover.store.reserve_replica(block, self.sender, self.listed_at, now))
+                }
                 false => {
                     let name = (&block.namespace, &block.key);
                     Some(handover.store.reserve_moved(

@@ -165,16 +165,10 @@ impl Router {
     }
 
     /// Plans a replica on the last target for each copy of which the node is the first one.
-    pub(super) fn route_replicas(&self, handles: &[(BlockHandle, kvfence_core::keys::BlockKey)]) -> Plan {
+    pub(super) fn route_replicas(&self, handles: &[BlockHandle]) -> Plan {
         let mut plan = Plan::default();
-        for &(handle, key) in handles {
-            if kvfence_core::get_hot_mode() == kvfence_core::HotMode::Spread {
-                let target = self.view.list_targets(handle.placement.with_anchor(&key))[0];
-                if Some(target) != self.view.own_index() {
-                    let entry = Entry { is_replica: true, ..Entry::new(handle) };
-                    plan.queues.entry(target).or_default().in_memory.push_back(entry);
-                }
-            } else if let [first_target, .., last_target] = self.view.list_targets(handle.placement)[..]
+        for &handle in handles {
+            if let [first_target, .., last_target] = self.view.list_targets(handle.placement)[..]
                 && Some(first_target) == self.view.own_index()
             {
                 let queue = plan.queues.entry(last_target).or_default();

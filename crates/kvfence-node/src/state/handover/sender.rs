@@ -269,7 +269,7 @@ impl Sender {
             let (is_redundant, counter) = match decision {
                 Decision::Held { .. } if entry.is_replica => {
                     counters.replicated_blocks.inc();
-                    store.confirm_replica(handle, receiver, offer.created_at);
+                    store.confirm_replica(handle, receiver);
                     continue;
                 }
                 _ if entry.is_replica => continue,
@@ -329,15 +329,7 @@ impl Sender {
                 destination.queue.on_disk.push_front(evicted_entry);
                 continue;
             }
-            let mut block = OfferedBlock {
-                is_replica: entry.is_replica,
-                sender_demand: store.add_demand(0.0, now) as u64,
-                ..block
-            };
-            if entry.is_replica && kvfence_core::get_hot_mode() == kvfence_core::HotMode::Spread {
-                block.metadata.placement = block.metadata.placement.with_anchor(&block.key);
-            }
-            offer.blocks.push(block);
+            offer.blocks.push(OfferedBlock { is_replica: entry.is_replica, ..block });
             entries.push(entry);
             if entries.len() == MAX_OFFER_BLOCKS {
                 break;

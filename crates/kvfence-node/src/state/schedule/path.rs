@@ -130,12 +130,7 @@ impl Path {
 
     pub(super) fn get_window_bytes(&self, now: Timestamp) -> u64 {
         let divisor = if now < self.draining_until { DRAIN_DIVISOR } else { 1 };
-        let initial_bytes = if self.min_host_count > 1 {
-            kvfence_core::read_setting!("WINDOW", u64::MAX) as u64
-        } else {
-            u64::MAX
-        };
-        self.window_bytes.map_or(initial_bytes, |window_bytes| window_bytes / divisor)
+        self.window_bytes.map_or(u64::MAX, |window_bytes| window_bytes / divisor)
     }
 
     pub(super) fn is_window_full(&self, now: Timestamp) -> bool {

@@ -63,10 +63,7 @@ impl<'a> Redirector<'a> {
         self.run.take_if(|(placement, _)| *placement != copy.placement);
         let (_, backlog_bytes) = *self.run.get_or_insert((copy.placement, self.backlog_bytes));
         let name = (&self.batch.namespace, key);
-        let is_static = kvfence_core::get_hot_mode() != kvfence_core::HotMode::Replicate;
         let other_copy = match self.redirection {
-            Redirection::Allowed { .. } if is_static => self.store.find_other_copy(name, true, now),
-            Redirection::Followed { .. } if is_static => OtherCopy::None,
             Redirection::Allowed { max_backlog_bytes } if backlog_bytes > max_backlog_bytes => {
                 self.store.find_other_copy(name, true, now)
             }
@@ -87,9 +84,6 @@ impl<'a> Redirector<'a> {
             OtherCopy::None => {}
         }
         self.backlog_bytes += self.block_bytes;
-        if kvfence_core::get_hot_mode() == kvfence_core::HotMode::Move {
-            self.store.add_demand(self.block_bytes as f64, now);
-        }
         None
     }
 

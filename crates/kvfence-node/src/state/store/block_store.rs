@@ -48,9 +48,7 @@ pub(super) struct State {
     /// See [`BlockStore::take_unscanned`]. Each copy has the `targets_version` under which it was accepted.
     pub(super) unscanned_copies: Vec<(BlockHandle, u64)>,
     /// See [`BlockStore::take_hot_copies`].
-    pub(super) hot_copies: Vec<(BlockHandle, BlockKey)>,
-    /// The decaying sum of the queued payload, corrected for the moved runs, and its time.
-    pub(super) demand: (f64, Timestamp),
+    pub(super) hot_copies: Vec<BlockHandle>,
     /// Whether a scan is running, which could miss a copy that returns from a drive to memory.
     pub(super) is_scanning: bool,
 }
@@ -125,7 +123,6 @@ impl BlockStore {
             ring_view: Arc::default(),
             unscanned_copies: Vec::new(),
             hot_copies: Vec::new(),
-            demand: (0.0, Timestamp::ZERO),
             is_scanning: false,
         });
         let purge_history = RwLock::new(purge_history);

@@ -188,15 +188,7 @@ impl BlockStore {
             history: state.index.get_policy().get_history(handle.id)?,
         };
         let (namespace, key, commit_id) = (block.namespace().clone(), block.key, handle.commit_id);
-        Some(OfferedBlock {
-            namespace,
-            key,
-            commit_id,
-            metadata,
-            is_on_disk: false,
-            is_replica: false,
-            sender_demand: 0,
-        })
+        Some(OfferedBlock { namespace, key, commit_id, metadata, is_on_disk: false, is_replica: false })
     }
 
     fn export_disk_block(
@@ -226,7 +218,6 @@ impl BlockStore {
             metadata,
             is_on_disk: true,
             is_replica: false,
-            sender_demand: 0,
         })
     }
 

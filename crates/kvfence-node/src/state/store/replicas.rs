@@ -96,18 +96,18 @@ impl BlockStore {
         }
         let requested_rank = popularity.to_rank();
         if !may_replicate
-            || popularity.compute_use_count(now) < kvfence_core::read_setting!("USES", MIN_USE_COUNT)
+            || popularity.compute_use_count(now) < MIN_USE_COUNT
             || original.is_some_and(|original| !requested_rank.is_twice(original.requested_rank))
         {
             return OtherCopy::None;
         }
         state.index.replicas.originals.insert(name.id, Original { requested_rank, holder: None });
-        state.hot_copies.push((handle, *key));
+        state.hot_copies.push(handle);
         OtherCopy::Requested
     }
 
     /// Returns the copies for which [`Self::find_other_copy`] has requested a replica since the last call.
-    pub(crate) fn take_hot_copies(&self) -> Vec<(BlockHandle, BlockKey)> {
+    pub(crate) fn take_hot_copies(&self) -> Vec<BlockHandle> {
         std::mem::take(&mut self.state.lock().hot_copies)
     }
 
@@ -117,25 +117,8 @@ impl BlockStore {
         self.state.lock().index.replicas.originals.get(&id).is_some_and(|original| original.holder.is_none())
     }
 
-    /// Adds `byte_count` to the demand, and returns it.
-    pub(crate) fn add_demand(&self, byte_count: f64, now: Timestamp) -> f64 {
-        let (demand, time) = &mut self.state.lock().demand;
-        *demand = *demand
-            / now.duration_since(*time).div_duration_f64(kvfence_core::message::POPULARITY_HALF_LIFE).exp2()
-            + byte_count;
-        *time = now.max(*time);
-        *demand
-    }
-
     /// Records that `holder` has a replica of the copy.
-    pub(crate) fn confirm_replica(&self, handle: BlockHandle, holder: Epoch, now: Timestamp) {
-        let block = self.state.lock().index.get(handle.id).cloned();
-        if let Some(block) = block {
-            self.add_demand(
-                -block.popularity.load().compute_use_count(now) * block.namespace().block_bytes as f64,
-                now,
-            );
-        }
+    pub(crate) fn confirm_replica(&self, handle: BlockHandle, holder: Epoch) {
         if let Some(original) = self.state.lock().index.replicas.originals.get_mut(&handle.id) {
             original.holder = Some(holder.incarnation);
         }
@@ -153,32 +136,18 @@ impl BlockStore {
     /// as the one that it displaces, so that equally popular ones do not take turns.
     pub(crate) fn reserve_replica(
         self: &Arc<Self>,
-        OfferedBlock { namespace, key, metadata, sender_demand, .. }: &OfferedBlock,
-        is_run_accepted: &mut Option<(kvfence_core::location::Placement, bool)>,
+        OfferedBlock { namespace, key, metadata, .. }: &OfferedBlock,
         sender: Epoch,
         exported_after: Timestamp,
         now: Timestamp,
     ) -> Result<Reservation, NotReserved> {
         let check = self.get_ring_view().check_target(metadata.placement);
-        let mode = kvfence_core::get_hot_mode();
-        if mode == kvfence_core::HotMode::Move {
-            let demand = f64::from(metadata.popularity) / 256.0 * namespace.block_bytes as f64;
-            is_run_accepted.take_if(|(placement, _)| *placement != metadata.placement);
-            let is_lighter = self.add_demand(0.0, now) + 8.0 * demand < *sender_demand as f64;
-            if !is_run_accepted.get_or_insert((metadata.placement, is_lighter)).1 {
-                return Err(NotReserved::Refused(Refusal::Overloaded));
-            }
-            self.add_demand(demand, now);
-        }
-        let check = check
-            .filter(|check| mode == kvfence_core::HotMode::Spread || !check.is_first_target())
-            .ok_or(NotReserved::NotTarget)?;
+        let check = check.filter(|check| !check.is_first_target()).ok_or(NotReserved::NotTarget)?;
         let (name, age_origin) =
             (self.create_name(namespace, key), AgeOrigin::new(metadata.age, exported_after));
         let (footprint, tenant) =
             (compute_footprint(namespace.block_bytes), self.context.compute_version_id(namespace).tenant);
-        let limit_bytes = self.context.arena.capacity_bytes()
-            / kvfence_core::read_setting!("DIVISOR", MEMORY_DIVISOR) as usize;
+        let limit_bytes = self.context.arena.capacity_bytes() / MEMORY_DIVISOR;
         let tenant_limit_bytes = self
             .context
             .get_quota(&namespace.tenant)
