@@ -54,6 +54,24 @@ which a duplicate store, a split and a restart must respect, and a crash of eith
 | No redirect while a target's breaker is open | With one slow node of two in the simulation, settled p99 was 134 ms with such redirects, and 113 ms without. |
 | A reader reports an absent replica | Renewing each replica in every half-life would open about 28 connections a second on each node (calculated). |
 
+## Results
+
+New seeds on 32 cores, one run each. No hit was wrong and no call late. The warm-up is unthrottled and makes few replicas, so the step at load 1 includes their creation.
+
+| `--warmup 10s --systems memcached,kvfence-uncached`, seed | Highest load | memcached | Ratio | p99 at load 1, ms | memcached | Ratio |
+|---|---|---|---|---|---|---|
+| 6001 | 2.43 | 1.83 | 1.33 | 44 | 33 | 1.33 |
+| 6002 | 2.55 | 2.00 | 1.28 | 43 | 35 | 1.23 |
+| 6003 | 2.43 | 1.59 | 1.53 | 41 | 28 | 1.46 |
+
+| Other cases, seed 6001 | Result |
+|---|---|
+| `conversations` | p99 49 ms against 32. Load 2.40 passed and 2.25 failed, both with the CPUs 0.8 busy; memcached passed both. With seed 5001, 2.31 against 2.43. |
+| `flash-crowd` | 2.3 passed and 2.8 failed; memcached failed 1.35. With seed 5001, 2.7 passed and 3.2 failed. |
+| `tellwick` with host caches, 120 s of warm-up | 5.5 failed with the CPUs 0.93 busy and the busiest link at 0.84, so the machine was the limit |
+| `--round-trip 2ms`, 24 nodes, 16 cores of a busy machine | p99 at load 1 fell from 93-115 ms to 52-59 ms |
+| `--divisor 1`, 6 nodes, 20 prompts, 12 cores of a busy machine | At load 1.5, the busiest link fell from 0.93 to 0.64 with a mean of 0.6, and p99 from 1,004 to 225 ms |
+
 ## Wrong guesses
 
 - The first threshold was what the client receives in a round trip and 1 ms. A client's measured rate is a maximum, so only 1.5% of the blocks were redirected. The node now subtracts the millisecond, at its own rate.

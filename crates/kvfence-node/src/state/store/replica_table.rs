@@ -2,8 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::eviction::BlockId;
 use kvfence_core::popularity::PopularityRank;
+
+/// The origin of a replica's reservation.
+#[derive(Clone, Copy)]
+pub(super) struct ReplicaSource {
+    pub(super) metadata: BlockMetadata,
+    /// The `Epoch::incarnation` of the first target.
+    pub(super) sender: u64,
+    /// The tenant's hash.
+    pub(super) tenant: u64,
+    /// The most memory of all replicas, and of the tenant's.
+    pub(super) limit_bytes: usize,
+    pub(super) tenant_limit_bytes: usize,
+}
 
 /// A copy for which this node has asked for a replica.
 #[derive(Clone, Copy)]

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::eviction::BlockId;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
@@ -21,7 +20,7 @@ use super::block::BlockHandle;
 use super::block_store::{BlockStore, State};
 use super::put::NotReserved;
 use super::receipts::CopyReceipt;
-use super::replica_table::Original;
+use super::replica_table::{Original, ReplicaSource};
 use super::reservation::{BlockSource, Reservation};
 use super::ring_view::TargetCheck;
 use crate::arena::compute_footprint;
@@ -30,19 +29,6 @@ use crate::arena::compute_footprint;
 const MIN_USE_COUNT: f64 = 8.0;
 /// Replicas take at most the memory, and a tenant's quota, divided by this.
 const MEMORY_DIVISOR: usize = 16;
-
-/// The origin of a replica's reservation.
-#[derive(Clone, Copy)]
-pub(super) struct ReplicaSource {
-    pub(super) metadata: BlockMetadata,
-    /// The `Epoch::incarnation` of the first target.
-    sender: u64,
-    /// The tenant's hash.
-    tenant: u64,
-    /// The most memory of all replicas, and of the tenant's.
-    limit_bytes: usize,
-    tenant_limit_bytes: usize,
-}
 
 /// The result of [`BlockStore::find_other_copy`].
 #[derive(Debug, PartialEq, Eq)]

@@ -20,7 +20,7 @@ use super::block_store::{BlockStore, State};
 use super::claims::{Abortable, Progress, StorePosition};
 use super::index::Insertion;
 use super::partition::Partition;
-use super::replicas::ReplicaSource;
+use super::replica_table::ReplicaSource;
 use super::ring_view::TargetCheck;
 use crate::arena::Allocation;
 
