@@ -263,8 +263,8 @@ impl Sender {
         let Some(offer) = destination.offer.take_if(is_answered) else { return };
         let targets_version = self.router.view().targets_version();
         for (entry @ Entry { handle, .. }, decision) in offer.entries.into_iter().zip(receipt.decisions) {
-            if let Decision::Held { higher_age: Some(age) } = decision {
-                store.raise_age(handle, age, offer.created_at);
+            if let Decision::Held { higher_age } = decision {
+                higher_age.inspect(|&age| store.raise_age(handle, age, offer.created_at));
             }
             let (is_redundant, counter) = match decision {
                 Decision::Held { .. } if entry.is_replica => {
