@@ -238,10 +238,12 @@ impl Decision<'_> {
                     format_seconds(loss.seconds_ago)
                 )
             }));
-            evidence.push(format!(
-                "{} of the requested blocks follow a miss early in their prompt, of a block that was lost or is new.",
-                format_share(share)
-            ));
+            if share >= MINOR_SHARE {
+                evidence.push(format!(
+                    "{} of the requested blocks follow a miss early in their prompt, of a block that was lost or is new.",
+                    format_share(share)
+                ));
+            }
             self.add_finding(LikelyCause::LostNode, share, is_recent, evidence);
         }
     }

@@ -101,11 +101,13 @@ pub fn describe_removals(summary: &Summary, cause: RemovalCause, share: f64) -> 
     if cause == RemovalCause::Memory && summary.disk_bytes > 0 {
         lines.push("The disks had not taken these blocks; see `kvfence_disk_refused_blocks_total` and `kvfence_disk_dropped_blocks_total`.".into());
     }
-    let (mut steps, mut last_gain) = (Vec::new(), 0.0);
+    let (mut steps, mut last_points) = (Vec::new(), 0.0);
     for (factor, gain) in GROWTH_FACTORS.into_iter().zip(summary.list_gains(cause)) {
-        if let Some(limit) = limit.filter(|_| gain > last_gain + share / 20.0) {
-            steps.push(format!("{:.0} points with {}", 100.0 * gain, format_limit(limit * factor)));
-            last_gain = gain;
+        let points = (100.0 * gain).round();
+        if let Some(limit) = limit.filter(|_| points > last_points + 100.0 * share / 20.0) {
+            let unit = if points == 1.0 { "point" } else { "points" };
+            steps.push(format!("{points} {unit} with {}", format_limit(limit * factor)));
+            last_points = points;
         }
     }
     lines.extend((!steps.is_empty()).then(|| format!("The hit rate would gain about {}.", steps.join(", "))));

@@ -125,6 +125,24 @@ fn gain_names_the_sizes_that_help() {
 }
 
 #[test]
+fn small_gain_names_each_number_of_points_once() {
+    let mut scenario = Scenario::new().add_hits().add_removed(2.5, RemovalCause::Memory);
+    for window in &mut scenario.0.windows {
+        let counts = &mut window.removals[RemovalCause::Memory as usize];
+        counts.avoidable_misses = [0.1, 0.3, 0.5, 0.7, 0.9, 1.0].map(|share| share * counts.misses);
+    }
+    let findings = scenario.diagnose();
+    let expected = "The hit rate would gain about 1 point with 6.0 GiB, 2 points with 24.0 GiB.";
+    assert_eq!(findings[1].evidence.last().unwrap(), expected);
+}
+
+#[test]
+fn loss_without_early_misses_does_not_name_them() {
+    let findings = Scenario::new().add_loss(20.0).add_hits().diagnose();
+    assert_eq!(findings[0].evidence, ["cache-3 left the ring without a drain 20 s ago."]);
+}
+
+#[test]
 fn failed_calls_have_their_causes() {
     for (failure, expected) in [
         (Cause::Deadline, LikelyCause::SlowLink),
