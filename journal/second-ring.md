@@ -25,11 +25,25 @@ A list that was empty at the acknowledgements first exempted that purge for good
 
 The membership model has a node that renews on a copy, and a rejoin that carries its address. Each of four weakenings has a counterexample. It has one address, and every request is answered.
 
+## What an independent check found
+
+It tried to reach a state that neither proof below covers, on real processes with two etcd instances and then in `second_rings.rs`. It found two, and two faults of the remedies.
+
+| Run | Result | Cause | Change |
+|---|---|---|---|
+| A node is replaced under its name at a new address, on a copy | The purge returned after 9.5 s, and 60 of 60 blocks still hit | The copy had the other ring's addresses only in lost records, which nobody asked for 5 minutes | Making a record lost also stores its address |
+| Both stores are wiped during a partition of 4 s | The purge returned | The sightings ended with the generation, although every process had read them | An ended epoch keeps their addresses |
+| A node restarts on a copy | The smaller ring stayed ready and reported nothing for 5 minutes | Its store listed the other ring's leases, as lost | A lost record whose node has no gap is a sighting |
+| `--old-nodes-stopped` directly after the second ring has stopped | The purge waited for the whole outage limit | The last round's answer was stored after the statement. The test had waited 3 s. | A round that began before the statement stores no sighting, and is not clear if it saw one |
+
+The model has no lost record on the second store, so it could not find the first and third.
+
 ## What remains
 
 **The rings do not reach each other.** In one run, X crashes. In the other it switches to a copy and is cut off from the ring, while clients still reach it. The ring's members have the same inputs, and in the first run the manual requires
 that a purge returns. X has the inputs of a crash of the others, after which it must serve. If the partition begins after a sighting, the same holds from the outage limit on, which is when the manual lets a purge pass any silent node.
-An address that does not answer within a request's timeout, or that refuses the secret, is such a partition. `silent_second_ring_delays_a_purge_until_its_outage_limit_or_the_operators_statement` has the times.
+The run needs a client that reaches only X. One that reaches both rings could carry the evidence, but only the commands compare rings, and only those of their seeds.
+An address that does not answer within a request's timeout has the inputs of a paused node, and one that refuses the secret those of another cluster. `silent_second_ring_delays_a_purge_until_its_outage_limit_or_the_operators_statement` has the times.
 
 **Neither ring has an address of the other.** If every process that knew the other side ends before it has written to its store, the remaining ones have the inputs of a first start. And the store is bounded while departures are not,
 so two sets of former members leave the same keys, and one of them has an address that is never asked. The bound of 32 is a choice: it is one round's connections. A sighted address is never dropped for it, so it matters only

@@ -40,7 +40,7 @@ pub enum AdminError {
     Timeout { address: String, timeout: Duration },
     #[error("{} and {} serve in different rings; give all nodes the same --membership, --etcd-prefix and secret, and stop the nodes of a replaced membership store", addresses[0], addresses[1])]
     DifferentRings { addresses: [SocketAddr; 2] },
-    #[error("the purge is recorded and completes by itself; {0}")]
+    #[error("the purge is recorded and continues without this call; {0}")]
     PurgePending(PurgeWait),
     #[error(
         "removed {copy_count} copies, but nodes of an earlier release still run; purge them with that release's command"

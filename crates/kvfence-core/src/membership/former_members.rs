@@ -1,6 +1,6 @@
 //! Finds former members that serve in a ring on another store, which no purge of this ring reaches.
 //!
-//! The store keeps the addresses of former members, so joins and restarts lose none. A member that completes purges asks
+//! The store keeps the addresses of former and lost members, so joins and restarts lose none. A member that completes purges asks
 //! them in *rounds*, and stores each lease that its store does not list as a [`Sighting`]. A purge needs a round without
 //! one after its acknowledgements, and its final wait begins only once the store has no sighting. Requests and answers
 //! carry addresses, so two rings keep finding each other while their nodes are replaced.
@@ -22,14 +22,14 @@ use crate::time::Timestamp;
 
 /// The number of addresses that the store keeps, and that one round asks.
 pub(super) const MAX_ADDRESS_COUNT: usize = 32;
-/// The number of addresses that a process keeps for its next heartbeat. Its 16 neighbors fit.
+/// The number of addresses that a process keeps for its next heartbeat. Its 16 neighbors and some sighted nodes fit.
 const MAX_UNSTORED_COUNT: usize = 20;
 
 fn has_member_at(cache: &RingCache, address: &str) -> bool {
     cache.get_ring().members.iter().any(|member| *member.address == *address)
 }
 
-/// Addresses that the store may lack: the neighbors of an ended epoch, and the senders of [`PeerRequest::GetLease`].
+/// Addresses that the store may lack: the neighbors and sighted nodes of an ended epoch, and the senders of [`PeerRequest::GetLease`].
 #[derive(Clone, Debug, Default)]
 pub(super) struct UnstoredAddresses(BTreeSet<Arc<str>>);
 
@@ -57,6 +57,8 @@ struct Round {
     sent_at: Timestamp,
     /// The last purge that all records had acknowledged before the round read the addresses.
     sequence: u64,
+    /// The revision of the last purge with `are_old_nodes_stopped` at that time.
+    assurance_revision: u64,
     answers: BTreeMap<Arc<str>, Answer>,
 }
 
@@ -122,6 +124,10 @@ impl FormerMembers {
         !self.sightings.is_empty()
     }
 
+    pub fn iterate_sighted_addresses(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.sightings.keys()
+    }
+
     /// Returns the sequence number through which no former member delays the purges.
     pub fn get_checked_sequence(&self) -> u64 {
         if self.has_no_address { u64::MAX } else { self.checked_sequence }
@@ -179,7 +185,7 @@ impl FormerMembers {
         if let Some(round) =
             self.round.take_if(|round| inputs.sent_at >= round.sent_at + timing.request_timeout())
         {
-            self.finish_round(round, cache, now).into_iter().for_each(&mut add_write);
+            self.finish_round(round, inputs, now).into_iter().for_each(&mut add_write);
             let reported = std::mem::take(&mut self.reported_addresses).into_iter();
             let unknown =
                 reported.filter(|address| !addresses.contains(address) && !has_member_at(cache, address));
@@ -194,8 +200,12 @@ impl FormerMembers {
         let mut calls = Vec::new();
         self.has_no_address = addresses.is_empty();
         if is_due && !self.has_no_address && self.round.is_none() {
-            self.round =
-                Some(Round { sent_at: now, sequence: acknowledged_sequence, answers: BTreeMap::new() });
+            self.round = Some(Round {
+                sent_at: now,
+                sequence: acknowledged_sequence,
+                assurance_revision: inputs.assurance_revision,
+                answers: BTreeMap::new(),
+            });
             self.last_round_at = Some(now);
             let request = PeerRequest::GetLease { address: inputs.own_address.clone() };
             let build_call = |address| PeerCall { address, request: request.clone(), sent_at: now };
@@ -205,20 +215,26 @@ impl FormerMembers {
     }
 
     /// Compares the answers with a ring that was read after them, and returns the changes of the sightings.
-    fn finish_round(&mut self, round: Round, cache: &RingCache, now: Timestamp) -> Vec<Write> {
+    fn finish_round(&mut self, round: Round, inputs: &RoundInputs<'_>, now: Timestamp) -> Vec<Write> {
+        let cache = inputs.cache;
+        // A node may have answered just before the operator stopped it. The next round finds it if it still runs.
+        let is_superseded = round.assurance_revision < inputs.assurance_revision;
         let (mut writes, mut is_clear) = (Vec::new(), !self.has_sighting());
         for (address, answer) in round.answers {
             let key = cache.keys.format_address_key(keys::SIGHTINGS, &address);
             let is_own = |lease: &LeaseReport| lease.epoch.generation == cache.keys.generation;
+            // The store acknowledges no heartbeat of a lost record, so such a node without a gap uses another store.
+            let is_listed = |lease: &LeaseReport| {
+                let record = cache.find_record(lease.epoch.incarnation).filter(|_| is_own(lease));
+                record.is_some_and(|record| !record.is_lost || lease.sighting.ring.is_none())
+            };
             match answer {
                 Answer::OtherCluster => writes.extend(delete_address(&cache.keys, &address)),
                 Answer::EndedLease => is_clear = false,
-                Answer::Lease(lease)
-                    if !is_own(&lease) || cache.find_record(lease.epoch.incarnation).is_none() =>
-                {
+                Answer::Lease(lease) if !is_listed(&lease) => {
                     is_clear = false;
                     // Once its lease has ended, this store may have removed the epoch.
-                    if !is_own(&lease) || now < round.sent_at + lease.remaining {
+                    if !is_superseded && (!is_own(&lease) || now < round.sent_at + lease.remaining) {
                         writes.push(put_value(key, &lease.sighting));
                     }
                 }

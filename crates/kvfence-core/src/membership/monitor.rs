@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::keys;
 use super::promise::{PromiseLedger, get_vote_quorum};
 use super::records::{
-    Heartbeat, LostRegistration, Stage, Stored, bump_member_version, delete_key, put_value, require_absence,
+    Heartbeat, LostRegistration, Stage, Stored, bump_member_version, delete_key, put_address, put_value,
+    require_absence,
 };
 use super::ring_cache::{Record, RingCache, delete_incarnation};
 use super::store::Transaction;
@@ -310,6 +311,8 @@ impl SilentRecord<'_> {
         let lost =
             LostRegistration { epoch_revision: entry.create_revision, registration: registration.clone() };
         let mut writes = vec![delete_key(entry.key.clone()), put_value(self.format_key(keys::LOST), &lost)];
+        // On a copy of the store, the lost records are all that links this ring to the original one.
+        writes.push(put_address(&self.cache.keys, &registration.address));
         writes.extend(bump_member_version(&self.cache.keys, self.nonce));
         let conditions = vec![self.record.require_unchanged(), heartbeat.require_unchanged()];
         Removal { transaction: Transaction { conditions, writes, reads: Vec::new() }, is_deletion: false }

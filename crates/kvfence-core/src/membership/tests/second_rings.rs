@@ -6,6 +6,7 @@ use super::cluster::{Cluster, SECOND, create_request};
 use crate::membership::PeerRequest;
 use crate::membership::store::MemoryStore;
 use crate::purge::{PurgeReply, PurgeWaitCause};
+use crate::ring::MemberState;
 
 /// Returns a cluster whose first node has formed a second ring.
 fn split_cluster(node_count: usize) -> Cluster {
@@ -168,4 +169,69 @@ fn address_that_arrives_in_the_final_wait_is_asked_and_its_sighting_restarts_tha
     let duration =
         cluster.wait_until(SECOND * 9, |cluster| cluster.get_statistics(0).pending_purge_count == 0);
     assert!(duration >= SECOND * 6, "{duration:?}");
+}
+
+/// Only the copy has an address of the other side, in records that stay lost until their outage limit.
+#[test]
+fn purge_waits_for_a_replacement_that_starts_on_a_copy_at_another_address() {
+    for name in ["node-2", "node-3"] {
+        let mut cluster = Cluster::default().start(3);
+        cluster.complete_purge(0, &create_request(1, true));
+        cluster.switch_to_copy(&[]);
+        cluster.nodes[2].is_running = false;
+        let index = cluster.add_node(name);
+        cluster.nodes[index].uses_second_store = true;
+        cluster.wait_until(SECOND * 30, |cluster| {
+            cluster.get_statistics(index).member_state == Some(MemberState::Active)
+        });
+        assert_purge_waits(&mut cluster, 0, false, SECOND * 30);
+    }
+}
+
+#[test]
+fn smaller_ring_is_not_ready_while_its_copy_lists_the_other_ring_as_lost() {
+    let mut cluster = Cluster::default().start(3);
+    cluster.switch_to_copy(&[0]);
+    cluster.restart_node(0);
+    cluster.run_for(SECOND * 30);
+    let statistics = cluster.get_statistics(0);
+    assert_eq!(statistics.lost_member_count, 3);
+    assert!(statistics.has_second_store && statistics.has_larger_ring);
+}
+
+/// No node has a neighbor in the other ring, so only the sightings have its addresses.
+#[test]
+fn purge_waits_after_a_wipe_of_both_stores_in_a_short_partition() {
+    let mut cluster = split_cluster(3);
+    set_peers_reachable(&mut cluster, false);
+    cluster.run_for(SECOND * 2);
+    cluster.restore_store(&MemoryStore::default());
+    cluster.second_store = MemoryStore::default();
+    cluster.run_for(SECOND * 2);
+    set_peers_reachable(&mut cluster, true);
+    cluster.run_for(SECOND * 20);
+    assert_purge_waits(&mut cluster, 1, true, SECOND * 30);
+}
+
+#[test]
+fn operators_statement_also_covers_an_answer_that_the_store_lacks_so_far() {
+    for delay in (0..20).map(|index| SECOND / 10 * index) {
+        let mut cluster = split_cluster(3);
+        cluster.run_for(delay);
+        cluster.nodes[0].is_running = false;
+        let (duration, _) = cluster.complete_purge(2, &create_request(1, true));
+        assert!((6..12).contains(&duration.as_secs()), "{duration:?} after a delay of {delay:?}");
+    }
+}
+
+#[test]
+fn lost_members_that_serve_on_promises_are_no_second_ring() {
+    let mut cluster = Cluster::default().start(5);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.reaches_store = false);
+    let end_time = cluster.now + SECOND * 60;
+    cluster.wait_until(SECOND * 61, |cluster| {
+        assert!((0..5).all(|index| !cluster.get_statistics(index).has_second_store));
+        cluster.now >= end_time
+    });
+    assert_eq!((cluster.get_statistics(0).lost_member_count, cluster.list_serving_epochs().len()), (4, 5));
 }

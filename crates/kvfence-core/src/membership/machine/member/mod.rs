@@ -203,8 +203,9 @@ impl Member {
         process.grants_end_at = self.get_grants_end_time(process);
         // The next epoch may be in a generation that has never listed them.
         let neighbors = &self.view.neighbors;
-        for neighbor in neighbors.successors.iter().chain(&neighbors.predecessors) {
-            process.unstored_addresses.insert(&neighbor.address);
+        let addresses = neighbors.successors.iter().chain(&neighbors.predecessors).map(|each| &each.address);
+        for address in addresses.chain(self.former_members.iterate_sighted_addresses()) {
+            process.unstored_addresses.insert(address);
         }
         process.outputs.extend([Output::SetLease(None), Output::EndEpoch]);
         process.outputs.extend(self.calls.fail_calls());
