@@ -69,6 +69,7 @@ New seeds on 32 cores, one run each. No hit was wrong and no call late. The warm
 | `conversations` | p99 49 ms against 32. Load 2.40 passed and 2.25 failed, both with the CPUs 0.8 busy; memcached passed both. With seed 5001, 2.31 against 2.43. |
 | `flash-crowd` | 2.3 passed and 2.8 failed; memcached failed 1.35. With seed 5001, 2.7 passed and 3.2 failed. |
 | `tellwick` with host caches, 120 s of warm-up | 5.5 failed with the CPUs 0.93 busy and the busiest link at 0.84, so the machine was the limit |
+| A crash, in the simulation of 48 nodes for 15 s, seeds 3 and 4 | 118 and 120 GPU seconds of recomputation, against 130 and 129 without replicas |
 | `--round-trip 2ms`, 24 nodes, 16 cores of a busy machine | p99 at load 1 fell from 93-115 ms to 52-59 ms |
 | `--divisor 1`, 6 nodes, 20 prompts, 12 cores of a busy machine | At load 1.5, the busiest link fell from 0.93 to 0.64 with a mean of 0.6, and p99 from 1,004 to 225 ms |
 
