@@ -78,3 +78,7 @@ The scheduler's model reproduces it when every host is 2 to 40 times slower than
 
 Counting nothing was left out: the kernel shares a full link by socket, so every connection can be passed, and their number would have no bound.
 Three slow hosts alone still look like a slow link. The estimate then falls to their sum until another host's payload raises it.
+
+## The main job on 148 machines, after the changes
+
+The question: does the model's fix hold on the machines that showed the fault, together with replicas of hot runs, and what does a pause of 6 nodes cost there?
