@@ -10,15 +10,18 @@ If a design has been replaced, the entry's first line says so, and names a commi
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | How far is the main job from its limit, on one machine and on 148? |
 | [Data path](data-path.md) | How do verified bytes get from a node to the caller at the lowest cost? |
+| [CPU limits](cpu-limits.md) | What limits restores and stores when the CPUs are full, and why do stores copy? |
 | [Client CPU](client-cpu.md) | How near is the client to the least CPU time for a block of 2 MiB? |
 | [Arena](arena.md) | How do mixed block sizes share a hard memory limit, and how are they purged and erased? |
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
+| [Hot runs](hot-runs.md) | Should a hot run be spread, moved or replicated? |
 | [Third target](third-target.md) | Does a third target for each run pay? |
 | [Protocol 3](protocol-3.md) | What does each message mean, and what does the simulation check? |
 | [Handover](handover.md) | How does a node know that a move has ended? |
 | [Disk log](disk-log.md) | How does a disk tier keep erasure and purge, and what should it copy and refuse? |
 | [Disk in the node](disk-in-the-node.md) | How does a node use its disk tier? |
 | [Disk restart](disk-restart.md) | When may a new epoch serve the disk of an old one? |
+| [Disk batches](disk-batches.md) | What does a read from disk cost? |
 | [Disk retention](disk-retention.md) | What should a small disk keep, and why did it miss 1.05? |
 | [Quota at the first byte](quota-at-first-byte.md) | When does a block count towards a quota, and how does a long store keep its leading blocks? |
 | [Quota and unfinished writes](quota-and-unfinished-writes.md) | Why is a write refused while unfinished writes fill the quota? |
@@ -27,6 +30,9 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Link scheduling](link-scheduling.md) | In which order does a node send, and what does it refuse, when its link is full? |
 | [Client restarts](client-restarts.md) | When does a client open its connections, and why were calls late? |
 | [Send window](send-window.md) | How does the window keep a link busy on a busy CPU, and gets in order at a moderate load? |
+| [Link queue](link-queue.md) | How does a node's payload stay out of the way of its heartbeats? |
+| [Diagnosis](diagnosis.md) | How are the causes of misses told apart, and what would a larger limit gain? |
+| [Token revocation](token-revocation.md) | Why are revocations in the configuration file? |
 | [Request shedding](request-shedding.md) | What does a node reject when it lacks CPU time? |
 | [Node session](node-session.md) | Why do the node and the simulation share one session type? |
 | [Drain and rebalance](moves.md) | How do blocks move between nodes without escaping a purge or a lease? |
@@ -46,6 +52,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Client state machine](client-state-machine.md) | Why does one state machine make all of a client's decisions? |
 | [Block location](block-location.md) | Where does a client look for a block, and when is it a miss? |
 | [Chain order](chain-order.md) | How does a call that its deadline cuts keep a long prefix? |
+| [Shared link](shared-link.md) | How do the shards of an engine get equal prefixes on one link? |
 | [Circuit breakers](circuit-breaker.md) | When does a client stop using a node, and where do its blocks go then? |
 | [Link statements](link-statements.md) | How does a client learn that a node's link is slow, and who decides `overloaded`? |
 | [Client deadlines](client-deadlines.md) | How does a call end in time when other threads of the client are preempted or panic? |
@@ -55,9 +62,12 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Host cache policy](host-cache-policy.md) | When does recent use count for more than popularity? |
 | [Host cache sharing](host-cache-sharing.md) | How do 1,000 tenants share a host cache, isolated and within its size? |
 | [Host cache admission](host-cache-admission.md) | How does admission stay out of a restore's way? |
+| [Host cache stores](host-cache-stores.md) | When does a host keep the blocks that it stores? |
+| [Host cache cost](host-cache-cost.md) | What do admissions and hits cost, and what is the host cache's part in a flash crowd? |
 | [Shared fetches](shared-fetches.md) | Should concurrent restores of one block share a fetch? |
 | [One round trip](one-round-trip.md) | Where does a restore's time go, and what helps in a flash crowd? |
 | [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
+| [C library](c-library.md) | How does the ABI handle errors, strings, numbers and a fork? |
 
 ## Membership
 
@@ -66,6 +76,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Control plane](control-plane.md) | How do nodes serve through an outage without guessing whether etcd was restored? |
 | [Removal quorum](removal-quorum.md) | How many votes remove a node, and how many removers may be down in an outage? |
 | [Reverts and copies](reverts-and-copies.md) | What can nodes learn from each other about a reverted or copied store? |
+| [A second ring](second-ring.md) | How does a purge learn of former members on another store? |
 | [Upgrade to protocol 3](upgrade-to-protocol-3.md) | How do engines keep a cache through a change of protocol? |
 | [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
 | [Purge log](purge-log.md) | How does a purge leave other tenants alone, and how are its blocks counted? |
