@@ -23,7 +23,7 @@ They take 30% and 18% of all cores. Most of the rest is the kernel's work for ea
 | kvfence, series A | 50.7 | 0.59 |
 | memcached, series A | 35.3 | 0.86 |
 
-The roofline itself is 1.5 times memcached, and kvfence is within 5% of it. No option changed restores by more than the noise: batched reads, reads of 128 KiB,
+The roofline itself is 1.5 times memcached, and kvfence reaches 0.90 to 0.93 of it [in the same run](#the-final-code). No option changed restores by more than the noise: batched reads, reads of 128 KiB,
 no `SO_RCVLOWAT`, 1 MiB of unsent bytes, 16 connections for each node and `SCHED_BATCH` gave 49.4 to 51.0 GB/s. A pipe of 1 MiB gave 46.7.
 
 ## Stores of 2 MiB
@@ -94,9 +94,18 @@ Deciding once for all blocks of a read was not built. It would save about 3% of 
 **The cost of a maximum age with blocks of 1 KiB still misses its limit of 1.3.** On 8 cores of a busy machine, without link-time optimization, 240 nodes took 2.53, 1.97 and 2.13 cores with one,
 and 1.63, 1.50 and 1.33 without: 1.55, 1.31 and 1.60 times. [The inquiry's wakeups](age-inquiry-cost.md) are unchanged, and the changes above can only lower the denominator.
 
-## The final code on 8 cores
+## The final code
 
-Zen 5 cores of a busy machine, without link-time optimization, with a working set of 2 GiB, steps of 1 s and the seeds 71401 to 71403.
+`kvfence-bench compare --system memcached,kvfence,roofline --measure read,write --step-duration 2s --seed SEED`, at full size on 32 virtual Zen 3 cores, with the seeds 71501 to 71503. No hit was wrong.
+
+| GB/s | memcached | kvfence | Ratio | Roofline |
+|---|---|---|---|---|
+| Restores | 33.5, 34.5, 35.2 | 48.1, 48.7, 48.9 | 1.44, 1.41, 1.39 | 51.5, 54.1, 52.5 |
+| Stores | 32.9, 31.5, 34.3 | 32.3, 33.9, 34.8 | 0.98, 1.08, 1.01 | |
+
+**Restores miss their target, and stores miss it in one run of three.** The restores are no faster than before these changes; the earlier 1.3 is from another day.
+
+On 8 Zen 5 cores of a busy machine, without link-time optimization, with a working set of 2 GiB, steps of 1 s and the seeds 71401 to 71403.
 
 | GB/s | memcached | kvfence | Roofline |
 |---|---|---|---|
