@@ -76,3 +76,19 @@ fn rolling_restart_keeps_the_hits_and_the_latency() {
 fn rolling_restart_of_the_reference_deployment() {
     check_rolling_restart(48);
 }
+
+/// On real processes any node may stall, which makes writers use a substitute. On the virtual clock only the paused one does.
+#[test]
+fn pause_and_removal_of_a_node_move_no_block() {
+    for seed in 0..3 {
+        let mut world = World::new(seed, Settings::new(3));
+        world.run_until(10 * SECOND, World::has_converged).unwrap();
+        world.run_for(5 * SECOND);
+        world.inject_fault(Fault::Pause(world.list_node_hosts()[0], DURATION));
+        world.run_for(20 * SECOND);
+        let counters = world.get_counters();
+        assert!(world.get_violations().is_empty(), "{:?}", world.get_violations());
+        assert!(counters.hit_count > 100 && counters.removal_count == 1, "{counters:?}");
+        assert_eq!((counters.move_count, counters.moved_hit_count), (0, 0), "seed {seed}");
+    }
+}
