@@ -82,3 +82,43 @@ Three slow hosts alone still look like a slow link. The estimate then falls to t
 ## The main job on 148 machines, after the changes
 
 The question: does the model's fix hold on the machines that showed the fault, together with replicas of hot runs, and what does a pause of 6 nodes cost there?
+
+The same sizes and commands, seed 6102, with the code of d349f5b6 built without LTO. These were other machines, and worse ones: a node sends 0.50 GB/s with iperf3, so all carry 24 GB/s,
+and the hypervisor took half as much again from them. So compare with memcached in this table, and only roughly with the first one. Each cell is one run.
+
+| Phase | Limit | Half | 90% | Last, or slowest 1% | Hit rate (before) | Where the time went, for the median node | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| 48 nodes start | 7.6 s, the fastest node | 10.2 s | 12.1 s | 14.0 s | | As before | Not measured again |
+| 100 hosts store the prompts | 14 s | 34.4 s | 37.4 s | 38.4 s | | Not measured again | No tail. memcached: 49, 55, 56 s |
+| Restores at 0.05 | 0.34 s for 80 blocks; 0.54 s for 128 | 0.91 s | 1.6 s | 2.8 s | 0.84 (0.75) | 11% of the link, 1.9% of the cores in kvfence | None ends as `overloaded`; before, 19% |
+| At 0.15 | The same | 1.2 s | 2.4 s | 4.5 s | 0.80 (0.64) | 32% of the link, 5% of the cores | 6% `overloaded`, 4% `node_stalled`. A tenth of the nodes lose 2.1 of their 5 cores or more. |
+| At 0.25 | The same | 1.6 s | 3.1 s | 6.5 s | 0.72 (0.47) | 51% of the link, 6% of the cores | 20% `overloaded`, 4% `node_stalled` |
+| memcached | | 2.5 s | 6.8 s | 8.0 s | 0.83 | 57% of the link | 910 blocks reach the timeout |
+| At 0.35 | The same | 1.7 s | 3.3 s | 5.9 s | 0.63 | 60% of the link, 7% of the cores | 39% `overloaded` |
+| At 0.25, with host caches after 60 s | | 0.72 s | 2.0 s | 3.6 s | 0.83 (0.73) | 31% of the link; the caches serve 39% | 4% `overloaded`, 3% `node_stalled` |
+| At 0.15, while 6 nodes are paused for 20 s | | 0.97 s | 2.0 s | 4.5 s | 0.69 | | The hit rate falls from 0.85 to 0.56 to 0.68, and is about 0.72 after their removal |
+
+No hit was wrong, and no call was late, also through the pause. The six nodes rejoined under new epochs. memcached's run at 0.15 is left out, because 62 of its hosts missed the start time.
+
+**The window is no longer what limits the hit rate.** At 0.25, on the same machines, one after another:
+
+| Variant | Hit rate | Blocks that end a prefix, of about 1,000 restores: `overloaded`, `node_stalled` |
+|---|---|---|
+| Unchanged | 0.77 | 102, 23 |
+| No windows | 0.77 | 26, 87 |
+| Gaps of up to 50 ms in the target latency; that and the median of 25 intervals | 0.69; 0.73 | 202, 82; 160, 88 |
+| No bound on [the link's queue](link-queue.md); that and no windows | 0.74; 0.69 | 218, 40; 149, 129 |
+| Gaps of up to 100 ms, 25 intervals, a host counts for a 32nd, no bound | 0.77 | 17, 140 |
+| No window for the link, but for each host | 0.76 | 77, 109 |
+
+The differences are within the machines' noise, so none was kept. The first table's pair without a window had also left `node_stalled`.
+
+## What stands in the way
+
+The median restore is 2.7 times its limit on nearly idle links, and the slowest 1% five times. memcached's were 2.2 and 4.4 times on the first machines.
+
+- **One connection carries 0.13 to 0.28 GB/s here** (iperf3 between two idle machines), and some 0.01. A run of 16 MiB waits for one connection, and a restore for its slowest run.
+- **A node whose virtual machine is silent for 200 ms ends the prefix,** although the timeout is 8 s. So does a wait of a quarter of the timeout. memcached waits instead, which gives it more hits and a longer tail.
+  With real prefill times, waiting is usually cheaper. A stall timeout that grows with the call's timeout was not tried.
+- **A node's estimate of its link is still low:** 0.17 GB/s on average, against 0.50 with iperf3. Three slow hosts look like a slow link.
+- These machines cannot carry the peak of 63 GB/s, and one machine with 32 cores [carries 52 to 54](cpu-limits.md). The full load at full size has not run anywhere.
