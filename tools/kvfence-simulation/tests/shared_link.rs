@@ -185,3 +185,23 @@ fn link_trials_leave_a_client_link_of_40_megabits_to_its_restores() {
     assert!(control >= MIN_PREFIX_SHARE, "{control:.2}");
     assert!(share >= MIN_PREFIX_SHARE, "the prefix is {share:.2} of what the link carries");
 }
+
+/// The link can carry both restores in 0.75 s. At equal progress the large one would get only half of it.
+#[test]
+fn restore_that_needs_most_of_the_link_is_complete_beside_a_client_with_a_slow_node() {
+    let mut fixture = Fixture::start(0, [2, 2], MIB, Link::from_gigabits(0.8));
+    let small_keys = fixture.prepare_chain(Restore, 8);
+    fixture.block_bytes = 8 * MIB;
+    let chains = [fixture.prepare_chain(Restore, 8), small_keys];
+    for _ in 0..2 {
+        assert_eq!(fixture.restore_chains(&chains), [8, 8]);
+    }
+    // Only the small chain is on this node.
+    fixture
+        .cluster
+        .apply_fault(Fault::SetLink(fixture.cluster.hosts[0], Link::from_gigabits(0.08)), MILLISECOND);
+    fixture.cluster.world.start_call_on_each_client(fixture.clients, Restore, &chains);
+    let records = fixture.wait_for_calls(2);
+    let is_complete = |record: &CallRecord| record.successful_blocks == 8;
+    assert!(is_complete(&records[0]) && !is_complete(&records[1]), "{records:?}");
+}

@@ -18,7 +18,7 @@ use crate::state::{Progress, ProgressReport};
 
 /// The most clients that have a long transfer at once. A further one sees the others, and is not seen.
 const RECORD_COUNT: usize = 128;
-const WORD_COUNT: usize = 11;
+const WORD_COUNT: usize = 13;
 const RECORD_BYTES: usize = 8 * WORD_COUNT;
 const FILE_BYTES: usize = RECORD_COUNT * RECORD_BYTES;
 /// The age at which a record is free. It outlasts a thread's wait for a core.
@@ -36,8 +36,9 @@ struct Record {
 impl Record {
     fn encode(&self) -> Vec<u8> {
         let progress_words = self.report.into_iter().flat_map(|progress| {
-            let Progress { position, delivered_bytes, in_flight_bytes } = progress.unwrap_or_default();
-            [progress.is_some().into(), position, delivered_bytes, in_flight_bytes]
+            let Progress { position, delivered_bytes, in_flight_bytes, needed_rate } =
+                progress.unwrap_or_default();
+            [progress.is_some().into(), position, delivered_bytes, in_flight_bytes, needed_rate]
         });
         let words = [self.client_id, self.link_id, self.written_at.as_nanos() as u64];
         words.into_iter().chain(progress_words).flat_map(u64::to_le_bytes).collect()
@@ -51,11 +52,12 @@ impl Record {
             client_id: get_word(0),
             link_id: get_word(1),
             written_at,
-            report: [3, 7].map(|index| {
+            report: [3, 8].map(|index| {
                 (get_word(index) == 1).then(|| Progress {
                     position: get_word(index + 1),
                     delivered_bytes: get_word(index + 2),
                     in_flight_bytes: get_word(index + 3),
+                    needed_rate: get_word(index + 4),
                 })
             }),
         })
@@ -146,8 +148,10 @@ mod tests {
     }
 
     fn create_report(client_id: u64) -> ProgressReport {
-        let mut report =
-            [Some(Progress { position: client_id, delivered_bytes: 2, in_flight_bytes: 3 }), None];
+        let mut report = [
+            Some(Progress { position: client_id, delivered_bytes: 2, in_flight_bytes: 3, needed_rate: 4 }),
+            None,
+        ];
         report.rotate_left(client_id as usize % 2);
         report
     }

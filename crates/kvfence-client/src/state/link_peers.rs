@@ -17,6 +17,9 @@ pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(2);
 const MIN_LINK_USE: f64 = 0.5;
 /// A call ignores the lead if it needs less than this part of an equal share, because its deadline will not cut it.
 const MIN_NEEDED_SHARE: f64 = 0.5;
+/// While the link can carry all calls in time, a client does not wait for a peer that needs less than this part of its
+/// own rate. The shards of one engine need about equal rates.
+const MIN_PEER_RATE_SHARE: f64 = 0.5;
 
 /// What a client tells its peers about one direction. A wrong value costs only time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,6 +30,8 @@ pub struct Progress {
     pub delivered_bytes: u64,
     /// The payload before the client's frontiers.
     pub in_flight_bytes: u64,
+    /// The bytes per second at which its calls would end at the first one's deadline.
+    pub needed_rate: u64,
 }
 
 /// The progress of downloads and of uploads, each only during a long transfer.
@@ -92,9 +97,14 @@ impl LinkPeers {
     }
 
     /// Returns `None` unless the client has joined.
-    pub(super) fn create_progress(&self, in_flight_bytes: usize) -> Option<Progress> {
+    pub(super) fn create_progress(&self, in_flight_bytes: usize, needed_rate: f64) -> Option<Progress> {
         let (position, in_flight_bytes) = (self.session.as_ref()?.position, in_flight_bytes as u64);
-        Some(Progress { position, delivered_bytes: self.delivered_bytes, in_flight_bytes })
+        Some(Progress {
+            position,
+            delivered_bytes: self.delivered_bytes,
+            in_flight_bytes,
+            needed_rate: needed_rate as u64,
+        })
     }
 
     pub(super) fn end_session(&mut self) {
@@ -105,10 +115,11 @@ impl LinkPeers {
     pub(super) fn record_peers(
         &mut self,
         peers: &BTreeMap<u64, Progress>,
-        (in_flight_bytes, own_rate): (usize, f64),
+        (in_flight_bytes, own_rate, needed_rate): (usize, f64, f64),
         now: Timestamp,
     ) {
-        let last_position = peers.values().map(|peer| peer.position).min();
+        let last_peer = peers.values().min_by_key(|peer| peer.position);
+        let last_position = last_peer.map(|peer| peer.position);
         let session = self.session.get_or_insert_with(|| Session {
             started_at: now,
             updated_at: now,
@@ -141,7 +152,10 @@ impl LinkPeers {
         session.unused_bytes += MIN_LINK_USE * link_rate * interval.as_secs_f64();
         // A block counts when it is complete, so the link may have carried nearly all that is in flight.
         let uncounted_bytes: f64 = peers.values().map(|peer| peer.in_flight_bytes as f64).sum();
-        if session.unused_bytes > uncounted_bytes {
+        let total_needed_rate = needed_rate + peers.values().map(|peer| peer.needed_rate as f64).sum::<f64>();
+        let needs_larger_share = total_needed_rate <= link_rate
+            && last_peer.is_some_and(|peer| (peer.needed_rate as f64) < MIN_PEER_RATE_SHARE * needed_rate);
+        if needs_larger_share || session.unused_bytes > uncounted_bytes {
             session.position = session.position.min(last_position.unwrap_or(u64::MAX));
         }
         session.unused_bytes = session.unused_bytes.clamp(0.0, uncounted_bytes);
@@ -159,12 +173,22 @@ mod tests {
     /// Returns the share of the link that a client takes whenever its lead allows, beside a peer with `peer_share`.
     fn measure_share(peer_share: f64) -> f64 {
         let step_bytes = RATE * EXCHANGE_INTERVAL.as_secs_f64();
-        let (mut client, mut peer) =
-            (LinkPeers::default(), Progress { in_flight_bytes: WINDOW_BYTES as u64, ..Progress::default() });
+        let (mut client, mut peer) = (
+            LinkPeers::default(),
+            Progress {
+                in_flight_bytes: WINDOW_BYTES as u64,
+                needed_rate: RATE as u64,
+                ..Progress::default()
+            },
+        );
         for step in 0..STEP_COUNT {
             peer.delivered_bytes += (peer_share * step_bytes) as u64;
             peer.position = peer.delivered_bytes;
-            client.record_peers(&[(1, peer)].into(), (0, RATE), Timestamp::ZERO + EXCHANGE_INTERVAL * step);
+            client.record_peers(
+                &[(1, peer)].into(),
+                (0, RATE, RATE),
+                Timestamp::ZERO + EXCHANGE_INTERVAL * step,
+            );
             if client.compute_charge(RATE) < WINDOW_BYTES as f64 {
                 client.record_block(((1.0 - peer_share) * step_bytes) as usize);
             }
@@ -181,14 +205,27 @@ mod tests {
     }
 
     #[test]
+    fn client_drops_its_lead_over_a_peer_with_a_much_lower_need_only_if_the_link_carries_both() {
+        for (shares, expected_bytes) in [([0.7, 0.2], 0.0), ([0.9, 0.2], 10.0), ([0.5, 0.4], 10.0)] {
+            let [needed_rate, peer_rate] = shares.map(|share| share * RATE);
+            let peers = [(1, Progress { needed_rate: peer_rate as u64, ..Progress::default() })].into();
+            let mut client = LinkPeers::default();
+            client.record_peers(&peers, (0, RATE, needed_rate), Timestamp::ZERO);
+            client.record_block(10);
+            client.record_peers(&peers, (0, RATE, needed_rate), Timestamp::ZERO);
+            assert_eq!(client.count_lead_bytes(), expected_bytes, "{shares:?}");
+        }
+    }
+
+    #[test]
     fn lead_starts_at_zero_and_delays_only_calls_that_may_be_cut() {
         let (mut client, peer) =
             (LinkPeers::default(), Progress { position: 1 << 40, ..Progress::default() });
         client.record_block(1000);
-        client.record_peers(&[(1, peer)].into(), (0, RATE), Timestamp::ZERO);
+        client.record_peers(&[(1, peer)].into(), (0, RATE, RATE), Timestamp::ZERO);
         client.record_block(10);
         assert_eq!([RATE / 5.0, RATE / 3.0].map(|rate| client.compute_charge(rate)), [0.0, 10.0]);
-        client.record_peers(&BTreeMap::new(), (0, RATE), Timestamp::ZERO);
+        client.record_peers(&BTreeMap::new(), (0, RATE, RATE), Timestamp::ZERO);
         assert_eq!(client.compute_charge(RATE), 0.0);
     }
 }

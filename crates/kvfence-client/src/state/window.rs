@@ -153,11 +153,13 @@ impl Window {
         self.peers.record_block(delivery.byte_count);
     }
 
+    /// Returns the rate at which all calls would end at the first one's deadline.
+    fn compute_needed_rate(&self, now: Timestamp) -> f64 {
+        self.entries.values().next().map_or(0.0, |entry| entry.compute_needed_rate(self.remaining_bytes, now))
+    }
+
     pub(super) fn has_long_transfer(&self, now: Timestamp) -> bool {
-        self.entries.values().next().is_some_and(|entry| {
-            entry.compute_needed_rate(self.remaining_bytes, now)
-                > LONG_TRANSFER_SHARE * self.rate.bytes_per_second()
-        })
+        self.compute_needed_rate(now) > LONG_TRANSFER_SHARE * self.rate.bytes_per_second()
     }
 
     /// Returns what to tell the peers, and leaves them if the long transfer has ended.
@@ -166,14 +168,16 @@ impl Window {
             self.peers.end_session();
             self.is_changed = true;
         }
-        self.peers.create_progress(self.in_flight_bytes)
+        self.peers.create_progress(self.in_flight_bytes, self.compute_needed_rate(now))
     }
 
     /// Records the progress of the other clients on the link, by their ids.
     pub(super) fn record_peers(&mut self, peers: &BTreeMap<u64, Progress>, now: Timestamp) {
         if self.has_long_transfer(now) {
             let had_lead = self.peers.count_lead_bytes() > 0.0;
-            self.peers.record_peers(peers, (self.in_flight_bytes, self.rate.bytes_per_second()), now);
+            let own_state =
+                (self.in_flight_bytes, self.rate.bytes_per_second(), self.compute_needed_rate(now));
+            self.peers.record_peers(peers, own_state, now);
             self.is_changed |= !peers.is_empty() || had_lead;
         }
     }
