@@ -28,6 +28,7 @@ of the rate, and of that least window. Three runs then gave 0.87 to 0.90 for res
 ## When a client does not wait
 
 - **The last peer waits for something else,** such as a slow node. Waiting would then leave the link idle. A client drops its lead while under half of the link is in use, so such a peer costs the others at most half of it.
+- **The last peer needs a much smaller share,** and the link can carry all calls in time. [A check](link-queue-check.md#the-progress-file) found that half of the link was too little there.
 - **Its call will not be cut.** At first every long transfer waited. `overload_ends_prefixes_early_and_the_cluster_recovers`, in which the nodes are the bottleneck, then had a p99 of 340 ms against its limit of 333.
   Now only a call that needs over half of an equal share waits.
 
