@@ -11,15 +11,15 @@ and one that restores a hot prompt four times at once. Links carried 25 MB/s, so
 
 | Schedule | Runs | Reads of confirmed blocks | Redirected blocks | Wrong hits | Late calls | Runs with a lost epoch | `not_found` in the other runs |
 |---|---|---|---|---|---|---|---|
-| Three of nine nodes send 100 to 400 kB/s for 24 s (`tbf burst 256kb limit 64mb`), during a join and a drain; blocks of 32 to 256 KiB | 24 | 284,430 | 10,672 | 0 | 0 | **1** | 0 |
-| Pauses of 1.5 s; 6 to 12 to 6 nodes; four overlapping joins and drains | 8 | 123,679 | 11,005 | 0 | 0 | 0 | 0 |
+| Three of nine nodes send 100 to 400 kB/s for 24 s (`tbf burst 256kb limit 64mb`), during a join and a drain; blocks of 32 to 256 KiB | 32 | 384,751 | 15,241 | 0 | 0 | **1** | 0 |
+| Pauses of 1.5 s; 6 to 12 to 6 nodes; four overlapping joins and drains | 12 | 188,480 | 18,375 | 0 | 0 | 0 | 0 |
 
-Each repaired node served a hit within 2.4 s. Except in the run with the lost epoch, and in one with a real overload (see below), the last failed restore began at most 1.2 s after the repair.
-The script of an earlier release whose join takes over a minute passes unchanged.
+Each repaired node served a hit within 2.4 s. Except in the run with the lost epoch, and in one with a real overload (see below), the last failed restore began at most 1.4 s after the repair.
+The script of an earlier release whose join takes over a minute passes unchanged. **The check can fail:** ed770e7e lost an epoch in one of three runs, at a queue of 1.9 s.
 
 **The lost epoch** was that of a node at 100 kB/s, with etcd and blocks of 256 KiB. Its transactions failed for 6 s, from 2 s after the link became slow, and 28 reads of the final pass missed.
-That fits the [known limit](link-queue.md#limits) on what sockets take at the start, but the queue was not sampled in that run. It was one of 16 runs with that block size, and a second run of its seed passed.
-In eight later runs the longest queue was 1.4 to 2.1 s. With etcd, the timeout is 2.5 s only after a late result has arrived; the first transaction has 1 s.
+That may be the [known limit](link-queue.md#limits) on what sockets take at the start, but the queue was not sampled in that run. It was one of 20 runs with that block size, and a second run of its seed passed.
+In 16 later runs the longest queue was 0.7 to 2.1 s. With etcd, the timeout is 2.5 s only after a late result has arrived; the first transaction has 1 s.
 
 ## The progress file
 
@@ -29,11 +29,11 @@ Four processes restored 10 MiB each over one link of 100 MB/s, which takes 0.44 
 |---|---|
 | The file is deleted, truncated, overwritten, or gets random counters, every 15 ms | None |
 | One process is killed | None |
-| One process is stopped | **About one round in eight with one of the seeds,** also on ed770e7e and without the file; see below. 5 in two runs on busy cores, and none with two further seeds. |
+| One process is stopped | **1 to 3 of 14 to 28 rounds with one of the seeds,** also on ed770e7e and without the file; see below. 5 in two runs on busy cores, and none with three further seeds. |
 | Another tenant's client with a short or an impossible deadline | None, but 2 in one run that also had late wakeups |
-| The same with a long deadline | 2 of 220, and 25 of 100 without the file |
-| 140 processes for the 128 records, of which at most 125 were seen in use | None in one run, and 13 of 560 as `overloaded` in another |
-| One client needs 0.61 of the link, and another waits for a node of 8 MB/s | **The first such restore in each of 6 runs.** None without the file, and none in 4 runs after the fix. |
+| The same with a long deadline | 2 of 240, and 25 of 100 without the file |
+| 140 processes for the 128 records, of which at most 125 were seen in use | None in two runs, and 13 of 560 as `overloaded` in one on busy cores |
+| One client needs 0.61 of the link, and another waits for a node of 8 MB/s | **The first such restore in each of 6 runs.** None without the file, and none in 5 runs after the fix. |
 
 The last row was the design's "at most half of the link". Clients now also publish the rate that they need. If the sum fits the link, a client drops its lead over a peer that needs under half as much.
 The shards of one engine need about equal rates, and a client with an impossible deadline makes the sum too large, so both still wait. Not built: leaving the peers at a node's announced wait, because that node announces none.
@@ -45,7 +45,7 @@ and a round trip of about 20 ms with a deviation of 20 ms on a nearly idle link.
 |---|---|
 | No `SO_RCVLOWAT` | 3 cuts in 24 rounds |
 | `quickack 1` on the client's route | None in 28 rounds, in one run |
-| `TCP_QUICKACK` at each wait once a payload has paused for 4 ms | 5 cuts in 28 rounds, so it was not committed |
+| `TCP_QUICKACK` at each wait once a payload has paused for 4 ms | 5 cuts in each of two runs of 28 rounds, against 1 between them without it, so it was not committed |
 
 The simulation has no delayed acknowledgements, so this has no expected failure.
 
@@ -53,7 +53,7 @@ The simulation has no delayed acknowledgements, so this has no expected failure.
 
 Three nodes with 8 or 32 MiB of memory had files of 192 MiB. Blocks had 4 to 24 KiB, or 0.3 and 2 MiB, and every write had its own bytes. One tenant was purged three times, once while a node was stopped,
 and one had a maximum age of 5 s. Writers rewrote both throughout, bits of the files were flipped, one node restarted with its disk, and one was killed.
-Four runs had 486,331 hits, 14.5 GB of disk reads, 1,172 records that did not verify and 2,236 imported blocks. No hit was wrong, purged or expired, and no call was late.
+Six runs had 805,633 hits, 23 GB of disk reads, 1,795 failed reads of records, and imported blocks in each. No hit was wrong, purged or expired, and no call was late.
 
 ## Wrong guesses
 
