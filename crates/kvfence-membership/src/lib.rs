@@ -10,6 +10,7 @@ mod logging;
 mod old_ring;
 mod options;
 mod peers;
+mod reply;
 mod store;
 mod wall_clock;
 

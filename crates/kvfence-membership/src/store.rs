@@ -7,11 +7,12 @@ use kvfence_core::membership::extend_timeout;
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::coordinator::CoordinatorReply;
 use crate::etcd::EtcdClient;
 use crate::options::{MembershipOptions, StoreUrl};
+use crate::reply::wait_for_reply;
 
 enum Backend {
     Embedded(Box<CoordinatorClient>),
@@ -53,16 +54,7 @@ impl StoreClient {
     /// Sends `transaction` at most once. After an error it may or may not take effect.
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
         match &mut self.0 {
-            Backend::Embedded(client) => {
-                // No election loses a transaction here, and a new connection would wait in the same queue several times.
-                let request_timeout = match client.idle {
-                    Some(_) => extend_timeout(client.request_timeout),
-                    None => client.request_timeout,
-                };
-                let result = timeout(request_timeout, client.execute(transaction)).await.ok();
-                result
-                    .with_context(|| format!("the coordinator did not answer within {request_timeout:?}"))?
-            }
+            Backend::Embedded(client) => client.execute(transaction).await,
             Backend::Etcd(client) => client.execute(transaction).await,
         }
     }
@@ -92,22 +84,30 @@ struct CoordinatorClient {
     address: String,
     security: watch::Receiver<ClientSecurity>,
     request_timeout: Duration,
-    /// Kept only after an answer, so an error or a timeout closes the connection.
+    /// Kept only after an answer or a handshake, so an error or a timeout closes the connection.
     idle: Option<Connection>,
 }
 
 impl CoordinatorClient {
     async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
-        let mut connection = match self.idle.take() {
-            Some(connection) => connection,
-            None => {
-                let security = self.security.borrow().clone();
-                let connected = connect(&self.address, &security).await;
-                connected.with_context(|| format!("cannot connect to the coordinator at {}", self.address))?
-            }
+        let Self { address, security, request_timeout, idle } = self;
+        let open_connection = || async {
+            let security = security.borrow().clone();
+            let connected = timeout(*request_timeout, connect(address, &security)).await.ok();
+            connected
+                .with_context(|| format!("the coordinator did not answer within {request_timeout:?}"))?
+                .with_context(|| format!("cannot connect to the coordinator at {address}"))
         };
-        let reply: CoordinatorReply = connection.call(transaction).await?;
-        self.idle = Some(connection);
+        let mut connection = match idle.take() {
+            Some(connection) => connection,
+            None => open_connection().await?,
+        };
+        // No election loses a transaction here.
+        let overdue = sleep(extend_timeout(*request_timeout));
+        let reply =
+            wait_for_reply(connection.call(transaction), overdue, open_connection, idle, *request_timeout);
+        let reply: CoordinatorReply = reply.await.context("the coordinator did not answer")??;
+        *idle = Some(connection);
         reply.map_err(|cause| anyhow!("the coordinator refused the transaction: {cause}"))
     }
 }

@@ -6,9 +6,13 @@ mod support;
 use std::process::Command;
 use std::time::Duration;
 
+use kvfence_core::membership::store::Transaction;
 use kvfence_local::{EtcdCluster, EtcdConfig, Process, allocate_address};
+use kvfence_net::ClientSecurity;
 use support::proxy::{Proxy, run_least_connections_proxy};
-use support::{TestCluster, TestNode, complete_purge, wait_until};
+use support::{
+    TestCluster, TestCoordinator, TestNode, complete_purge, create_store_client_with_timeout, wait_until,
+};
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 
@@ -183,4 +187,35 @@ async fn restore_that_loses_a_purge_behind_a_grpc_proxy_ends_the_epochs() {
     complete_purge(&node.membership, request).await.unwrap();
     etcd.restore_snapshot(&snapshot_path).unwrap();
     cluster.wait_for_new_generation(old_epoch).await;
+}
+
+/// Asserts that a transaction outlasts a queue of three request timeouts, and that a silent connection is replaced.
+async fn assert_only_a_lost_reply_fails(url: &str, proxy: &Proxy) {
+    let (request_timeout, transaction) = (Duration::from_secs(1), Transaction::default());
+    let mut store = create_store_client_with_timeout(url, &[], ClientSecurity::default(), request_timeout);
+    store.execute(&transaction).await.unwrap();
+    proxy.set_holding(true);
+    let (result, ()) = tokio::join!(store.execute(&transaction), async {
+        sleep(3 * request_timeout).await;
+        proxy.set_holding(false);
+    });
+    result.unwrap();
+    proxy.silence_connections();
+    let error = store.execute(&transaction).await.unwrap_err();
+    assert!(format!("{error:#}").contains("a new connection was opened first"), "{error:#}");
+    store.execute(&transaction).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reply_of_the_coordinator_outlasts_a_deep_queue() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let proxy = Proxy::start(vec![coordinator.address.clone()]).await;
+    assert_only_a_lost_reply_fails(&proxy.url.replace("etcd", "embedded"), &proxy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reply_of_etcd_outlasts_a_deep_queue() {
+    let etcd = start_single_member();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    assert_only_a_lost_reply_fails(&proxy.url, &proxy).await;
 }

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use kvfence_core::membership::extend_timeout;
-use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 
 /// The timeout stays extended for this many request timeouts after a slow result.
@@ -24,26 +24,35 @@ impl AdaptiveTimeout {
         Self { request_timeout, slow_until: watch::Sender::new(Instant::now()) }
     }
 
-    /// Returns the result of `call`, or `None` after the timeout.
+    /// Returns the result of `call`. If the caller drops the future, the call continues for the longer timeout.
     pub async fn run_call<T: Send + 'static>(
         &self,
         call: impl Future<Output = Result<T, Status>> + Send + 'static,
-    ) -> Option<Result<T, Status>> {
+    ) -> Result<T, Status> {
         let (request_timeout, slow_until, started_at) =
             (self.request_timeout, self.slow_until.clone(), Instant::now());
-        let mut task = tokio::spawn(async move {
-            let result = timeout(extend_timeout(request_timeout), call).await.ok()?;
-            if result.is_ok() && started_at.elapsed() > request_timeout * 3 / 4 {
+        let (mut sender, receiver) = oneshot::channel();
+        tokio::spawn(async move {
+            let longer_timeout = extend_timeout(request_timeout);
+            let result = tokio::select! {
+                result = call => result,
+                _ = async { tokio::join!(sleep(longer_timeout), sender.closed()) } => return,
+            };
+            if result.is_ok() && (request_timeout * 3 / 4..longer_timeout).contains(&started_at.elapsed()) {
                 slow_until.send_replace(Instant::now() + request_timeout * EXTENSION_INTERVAL_FACTOR);
             }
-            Some(result)
+            _ = sender.send(result);
         });
-        let result = match timeout(request_timeout, &mut task).await {
-            Ok(result) => result,
-            Err(_) if Instant::now() < *self.slow_until.borrow() => task.await,
-            Err(_) => return None,
-        };
-        result.expect("a call does not panic")
+        receiver.await.expect("a call does not panic")
+    }
+
+    /// Returns when a call that starts now is overdue.
+    pub async fn wait_for_timeout(&self) {
+        let started_at = Instant::now();
+        sleep(self.request_timeout).await;
+        if Instant::now() < *self.slow_until.borrow() {
+            sleep_until(started_at + extend_timeout(self.request_timeout)).await;
+        }
     }
 }
 
@@ -58,7 +67,10 @@ mod tests {
             delay.await;
             Ok(())
         };
-        adaptive_timeout.run_call(call).await.is_some()
+        tokio::select! {
+            _ = adaptive_timeout.run_call(call) => true,
+            () = adaptive_timeout.wait_for_timeout() => false,
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -29,6 +29,8 @@ pub use self::options::{CompactionMode, EtcdOptions};
 use self::session::{Session, describe_status, is_request_error};
 use self::wire::{KeyRange, MEMBER_LIST_METHOD, MemberListResponse, TXN_METHOD, TxnResponse};
 
+use crate::reply::wait_for_reply;
+
 const BACKGROUND_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node repeats the warning about skipped compaction after this many failures.
 const COMPACTION_WARNING_INTERVAL: u64 = 64;
@@ -89,9 +91,17 @@ impl EtcdClient {
         let session = self.open_session().await?;
         let (call_session, request) = (session.clone(), self.key_space.encode_transaction(transaction));
         let call = async move { call_session.call(TXN_METHOD, request).await };
-        let response = self.transaction_timeout.run_call(call).await;
-        let response = response
-            .with_context(|| format!("etcd did not answer within {:?}", self.connector.request_timeout))?;
+        let (adaptive_timeout, mut replacement) = (&self.transaction_timeout, None);
+        let response = wait_for_reply(
+            adaptive_timeout.run_call(call),
+            adaptive_timeout.wait_for_timeout(),
+            || self.select_member(),
+            &mut replacement,
+            self.connector.request_timeout,
+        )
+        .await;
+        self.channel = replacement.map(|member| self.adopt_member(member));
+        let response = response.context("etcd did not answer")?;
         let response = response.inspect_err(|status| {
             if is_request_error(status) {
                 // The member works. A new selection could return to one that does not.
@@ -126,7 +136,7 @@ impl EtcdClient {
     async fn open_session(&mut self) -> Result<Session> {
         let channel = match self.channel.take() {
             Some(channel) => channel,
-            None => self.select_member().await?,
+            None => self.select_member().await.map(|member| self.adopt_member(member))?,
         };
         let mut session = Session { channel, token: self.token.clone().flatten() };
         if self.is_reconnected && session.token.is_some() && !self.connector.accepts_token(&session).await {
@@ -139,11 +149,13 @@ impl EtcdClient {
         Ok(session)
     }
 
-    async fn select_member(&mut self) -> Result<Channel> {
-        let voter_count = self.voter_count.load(Ordering::Relaxed);
-        let (target, channel) = self.connector.select_member(self.selected_target, voter_count).await?;
+    async fn select_member(&self) -> Result<(SocketAddr, Channel)> {
+        self.connector.select_member(self.selected_target, self.voter_count.load(Ordering::Relaxed)).await
+    }
+
+    fn adopt_member(&mut self, (target, channel): (SocketAddr, Channel)) -> Channel {
         (self.selected_target, self.is_reconnected) = (Some(target), true);
-        Ok(channel)
+        channel
     }
 
     /// Behind a proxy, the next selection opens one connection for each voting member, so that a paused one cannot

@@ -1,4 +1,4 @@
-//! TCP proxies in front of etcd.
+//! TCP proxies in front of a membership store.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ struct Faults {
     silence_count: u32,
     /// Whether all connections are closed, also new ones.
     is_closing: bool,
+    /// Whether all connections, also new ones, hold their bytes, as a deep queue does.
+    is_holding: bool,
     /// The time between the accept of a connection and its first forwarded byte.
     setup_delay: Duration,
 }
@@ -50,6 +52,10 @@ impl Proxy {
         self.faults.send_modify(|faults| faults.setup_delay = delay);
     }
 
+    pub fn set_holding(&self, is_holding: bool) {
+        self.faults.send_modify(|faults| faults.is_holding = is_holding);
+    }
+
     pub async fn close_connections_for(&self, duration: Duration) {
         self.faults.send_modify(|faults| faults.is_closing = true);
         sleep(duration).await;
@@ -66,10 +72,14 @@ async fn forward_bytes(
     sleep(initial.setup_delay).await;
     let mut server = TcpStream::connect(target).await?;
     client.set_nodelay(true).and(server.set_nodelay(true))?;
-    tokio::select! {
-        biased;
-        _ = faults.wait_for(|faults| faults.is_closing || faults.silence_count > initial.silence_count) => {}
-        _ = tokio::io::copy_bidirectional(&mut client, &mut server) => return Ok(()),
+    let mut copy = std::pin::pin!(tokio::io::copy_bidirectional(&mut client, &mut server));
+    let is_stopped = |faults: &Faults| faults.is_closing || faults.silence_count > initial.silence_count;
+    while !is_stopped(&*faults.wait_for(|faults| !faults.is_holding).await?) {
+        tokio::select! {
+            biased;
+            _ = faults.wait_for(|faults| faults.is_holding || is_stopped(faults)) => {}
+            _ = &mut copy => return Ok(()),
+        }
     }
     faults.wait_for(|faults| faults.is_closing).await?;
     Ok(())
