@@ -8,7 +8,6 @@
 mod drain;
 mod exchange;
 mod fetch;
-mod get_window;
 mod limit_waits;
 mod outcome;
 mod receiver;
@@ -23,7 +22,6 @@ use std::time::Duration;
 
 pub use drain::{Drain, DrainEnd};
 pub use exchange::Exchange;
-use get_window::GetWindow;
 use kvfence_core::message::moves::{Offer, Receipt};
 use kvfence_core::message::{CommitId, Rejection};
 use kvfence_core::ring::{Epoch, MemberState};
@@ -83,7 +81,6 @@ pub struct Progress {
 struct State {
     sender: Sender,
     receiver: Receiver,
-    get_window: GetWindow,
     limit_waits: LimitWaits,
     timers: TimerTable,
 }
@@ -242,14 +239,6 @@ impl Handover {
 
     fn handle_offer(&self, sender: Epoch, block_count: u64) {
         self.state.lock().receiver.handle_offer(sender, block_count);
-    }
-
-    fn get_window(&self) -> GetWindow {
-        self.state.lock().get_window
-    }
-
-    fn record_get(&self, byte_count: usize, duration: Duration) {
-        self.state.lock().get_window.record_get(byte_count, duration);
     }
 
     fn handle_commit(&self, sender: Epoch) {

@@ -17,6 +17,11 @@ use super::Handover;
 use super::outcome::Outcome;
 use crate::state::store::{NotReserved, Reservation};
 
+/// A get has this many blocks, within the two limits below. Their time on the link bounds the delay that a pull
+/// causes for clients' requests to the receiver.
+const GET_BLOCK_COUNT: usize = 8;
+const MIN_GET_BYTES: usize = 256 << 10;
+const MAX_GET_BYTES: usize = 32 << 20;
 /// The sender drops the blocks of a get that it has not begun within this time.
 pub(super) const GET_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -43,8 +48,6 @@ pub(super) struct Fetch {
     is_probe_outstanding: bool,
     /// When the last get or probe was sent.
     get_sent_at: Timestamp,
-    /// The payload since the last get was sent.
-    received_bytes: usize,
     /// Whether the admissions of the outstanding get have yet to arrive.
     is_awaiting_admission: bool,
     /// Whether the sender had no time for a block, so that the offer must be repeated.
@@ -65,7 +68,6 @@ impl Fetch {
             unconfirmed: Vec::new(),
             is_probe_outstanding: false,
             get_sent_at: Timestamp::ZERO,
-            received_bytes: 0,
             is_awaiting_admission: false,
             is_incomplete: false,
             has_open_put: false,
@@ -82,10 +84,6 @@ impl Fetch {
         handover: &Handover,
         now: Timestamp,
     ) -> Result<Option<Request>, Outcome> {
-        if self.received_bytes > 0 {
-            handover
-                .record_get(std::mem::take(&mut self.received_bytes), now.duration_since(self.get_sent_at));
-        }
         let Some(first) = self.unconfirmed.first() else {
             return Ok(self.start_get(handover, now)?.map(|batch| Request::Move(MoveRequest::Get(batch))));
         };
@@ -105,8 +103,7 @@ impl Fetch {
         if self.is_incomplete {
             return Err(Outcome::Postponed);
         }
-        let (mut batch, window) = (None::<Batch>, handover.get_window());
-        let is_full = |batch: &Batch| window.is_full(batch.keys.len(), batch.namespace.block_bytes);
+        let mut batch = None::<Batch>;
         for (offer_index, block) in self.offer.blocks.iter().enumerate().skip(self.decisions.len()) {
             if batch.as_ref().is_some_and(|batch| batch.namespace != block.namespace || is_full(batch)) {
                 break;
@@ -224,7 +221,6 @@ impl Fetch {
 
     pub(super) fn write_payload(&mut self, bytes: &[u8], now: Timestamp) {
         if let Some(block) = self.requested.front_mut().filter(|block| block.header.is_some()) {
-            self.received_bytes += bytes.len();
             block.reservation.write(bytes);
             block.reservation.record_progress(now);
         }
@@ -313,4 +309,10 @@ impl Fetch {
     pub(super) fn take_receipt(&mut self) -> Receipt {
         Receipt { offer_id: self.offer.id, decisions: std::mem::take(&mut self.decisions) }
     }
+}
+
+fn is_full(batch: &Batch) -> bool {
+    let (block_count, block_bytes) = (batch.keys.len(), batch.namespace.block_bytes);
+    (block_count >= GET_BLOCK_COUNT && block_count * block_bytes >= MIN_GET_BYTES)
+        || (block_count + 1) * block_bytes > MAX_GET_BYTES
 }

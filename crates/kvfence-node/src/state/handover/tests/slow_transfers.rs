@@ -1,9 +1,6 @@
-//! A block whose transfer outlasts the timeout of its get and the sender's lease grant, and gets on a slow link.
+//! A block whose transfer outlasts the timeout of its get and the sender's lease grant.
 
-use std::time::Duration;
-
-use kvfence_core::message::moves::MoveRequest;
-use kvfence_core::message::{Rejection, Reply, Request};
+use kvfence_core::message::{Rejection, Reply};
 
 use super::SECOND;
 use super::cluster::{Cluster, LEASE_DURATION};
@@ -74,32 +71,4 @@ fn slow_block_is_not_committed_without_an_unexpired_grant_from_the_probe() {
         cluster.deliver_replies(&mut pull, replies, Some(cluster.get_lease(RECEIVER)));
         assert!(pull.is_finished() && cluster.count_blocks(RECEIVER) == 0);
     }
-}
-
-/// Pulls blocks of 4 KiB, and returns the block count of each get. `block_ms` has the time of one block in each get.
-fn list_get_sizes(block_ms: &[u32]) -> Vec<usize> {
-    let (mut cluster, mut pull) = start_pull();
-    (1..512).for_each(|number| cluster.put_block(SENDER, number));
-    cluster.poll_node(SENDER);
-    let mut sizes = Vec::new();
-    while sizes.len() < block_ms.len() {
-        let Some(request) = pull.poll_request(cluster.now) else {
-            pull.finish(cluster.now);
-            pull = cluster.poll_node(RECEIVER).remove(0);
-            continue;
-        };
-        let replies = cluster.answer_request(&pull, request.clone());
-        if let Request::Move(MoveRequest::Get(batch)) = request {
-            cluster.now += Duration::from_millis(block_ms[sizes.len()].into()) * batch.keys.len() as u32;
-            sizes.push(batch.keys.len());
-        }
-        cluster.deliver_replies(&mut pull, replies, Some(cluster.get_lease(RECEIVER)));
-    }
-    sizes
-}
-
-#[test]
-fn get_has_what_a_slow_link_carries_in_half_a_second_and_doubles_after_its_repair() {
-    assert_eq!(list_get_sizes(&[7, 7, 7, 7]), [64; 4]);
-    assert_eq!(list_get_sizes(&[24, 24, 55, 900, 1, 1, 1, 1]), [64, 20, 20, 9, 1, 2, 4, 8]);
 }
