@@ -25,23 +25,25 @@ With etcd the first timeout is 1 s, so a much shorter queue has that effect. Pro
 | Change | Why |
 |---|---|
 | At its timeout, a transaction keeps waiting while the node opens a new connection. Only that connection, or 4.5 s, ends the wait (`reply.rs`). | A link delivers in order, so the handshake cannot pass a queued reply. A transaction that an election or a broken connection has lost is still repeated once the store answers. |
-| After a get of a pull that took over 0.5 s, the next has what arrived in that time. It then at most doubles (`get_window.rs`). | The node chooses these bytes itself, and a smaller get refuses nothing. Faster gets keep their size. |
 
 No rule of leases or removals changes. A lease counts from the send time, and a paused process could always get a result late.
 
 | Option | Why not |
 |---|---|
 | A longer fixed timeout | A lost transaction must be repeated within the lease |
-| Reservations at the incoming rate | A reservation without bytes looks the same for a slow writer and a slow link. With the epoch kept, uploads caused no lasting queue. |
+| Reservations at the incoming rate | A reservation without bytes looks the same for a slow writer and a slow link. With the epoch kept, uploads caused no lasting queue in these runs. |
 | A window for each sender | The queue is the receiver's, and each new sender would begin with a full get |
 
 These were reasoned through and not built.
+
+**Smaller pulls were built and removed** (the commit "Size the gets of pulls by the link's rate"). After a get that took over 0.5 s, the next had what arrived in that time, and then at most doubled.
+That bounded the incoming queue, but the ignored `lossy_node_at_low_load_with_and_without_host_caches` failed with it and passes without it. The cause was not traced.
 
 ## Results
 
 Scaled down by 64. Two runs shared four cores of a busy machine, so the restore times are noisy.
 
-| Store | Measure | Before | Now |
+| Store | Measure | Before | With the wait and smaller pulls |
 |---|---|---|---|
 | Coordinator, seeds 2 and 3 | Runs with a lost epoch | 2 of 4 | 0 of 5 |
 | etcd, seeds 2 to 4 | Runs with a lost epoch | 2 of 5 | 0 of 3 |
@@ -49,12 +51,12 @@ Scaled down by 64. Two runs shared four cores of a busy machine, so the restore 
 | | Its median | 0.7 to 2.8 s | 0.3 to 0.4 s |
 | | Longest restore from 5 s after the fault on | 93 to 1,004 ms | 76 to 643 ms |
 
-The two changes were measured together. Four of the five runs with the coordinator had an earlier form of the first one, with the same timeouts.
+Four of the five runs with the coordinator had an earlier form of the wait, with the same timeouts. **These are not the results of the wait alone.**
 
 ## Limits
 
 - Restores still stall for up to 7 s after the fault, and at times later, against about 60 ms from 5 s after a crash. In the runs whose logs were read, the node stated its first limit only 3 to 7 s after the fault.
-- Nothing bounds uploads, a pull's first get, or a get of one block. Those queued up to 2.3 s in the first seconds. Blocks larger than 32 KiB were not measured.
+- **Nothing bounds the incoming queue.** Pulls keep it at up to 2.3 s, and uploads add to that. Blocks larger than 32 KiB were not measured.
 - Heartbeats are sequential, so a lasting delay of over 2.7 s, or a single one of over 4.5 s, still ends the epoch.
 - A node reports a store that is silent on all connections as unreachable after 4.5 s, instead of 1 s with etcd and 2.5 s with the coordinator.
 - A transaction that an election has lost is repeated up to 0.2 s later than before, because the pause after an error now follows the new connection.

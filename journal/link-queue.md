@@ -85,7 +85,7 @@ Only using the link's remaining rate could offset it, by moving its hottest bloc
 
 ## Limits
 
-- With 244 kB/s in both directions the node still lost its epoch. [incoming-queue.md](incoming-queue.md) has the cause and the fix.
+- Nothing bounds the incoming queue. [incoming-queue.md](incoming-queue.md) has what fills it, and why it ended epochs.
 - The payload that sockets have taken within the first 100 ms of a slow link is beyond the node's control. If the queue holds over about 4 s of it, the node loses its epoch, as behind any other traffic.
   At 100 kB/s that is three connections with large gets.
 - After payload has been late, the window grows by a quarter in each round trip. From two segments to 4 MiB that takes 33 round trips.
