@@ -84,7 +84,7 @@ Three slow hosts alone still look like a slow link. The estimate then falls to t
 The question: does the model's fix hold on the machines that showed the fault, together with replicas of hot runs, and what does a pause of 6 nodes cost there?
 
 The same sizes and commands, seed 6102, with the code of d349f5b6 built without LTO. These were other machines, and worse ones: a node sends 0.50 GB/s with iperf3, so all carry 24 GB/s,
-and the hypervisor took half as much again from them. So compare with memcached in this table, and only roughly with the first one. Each cell is one run.
+and the hypervisor took more CPU time from them. So compare with memcached in this table, and only roughly with the first one. Each cell is one run.
 
 | Phase | Limit | Half | 90% | Last, or slowest 1% | Hit rate (before) | Where the time went, for the median node | Why the last were last |
 |---|---|---|---|---|---|---|---|
@@ -96,7 +96,7 @@ and the hypervisor took half as much again from them. So compare with memcached 
 | memcached | | 2.5 s | 6.8 s | 8.0 s | 0.83 | 57% of the link | 910 blocks reach the timeout |
 | At 0.35 | The same | 1.7 s | 3.3 s | 5.9 s | 0.63 | 60% of the link, 7% of the cores | 39% `overloaded` |
 | At 0.25, with host caches after 60 s | | 0.72 s | 2.0 s | 3.6 s | 0.83 (0.73) | 31% of the link; the caches serve 39% | 4% `overloaded`, 3% `node_stalled` |
-| At 0.15, while 6 nodes are paused for 20 s | | 0.97 s | 2.0 s | 4.5 s | 0.69 | | The hit rate falls from 0.85 to 0.56 to 0.68, and is about 0.72 after their removal |
+| At 0.15, while 6 nodes are paused for 20 s | | 0.97 s | 2.0 s | 4.5 s | 0.69 | | The hit rate is 0.85 before, 0.56 to 0.68 in the next 10 s, and about 0.72 after that |
 
 No hit was wrong, and no call was late, also through the pause. The six nodes rejoined under new epochs. memcached's run at 0.15 is left out, because 62 of its hosts missed the start time.
 
@@ -111,11 +111,11 @@ No hit was wrong, and no call was late, also through the pause. The six nodes re
 | Gaps of up to 100 ms, 25 intervals, a host counts for a 32nd, no bound | 0.77 | 17, 140 |
 | No window for the link, but for each host | 0.76 | 77, 109 |
 
-The differences are within the machines' noise, so none was kept. The first table's pair without a window had also left `node_stalled`.
+The differences are within the machines' noise, so none was kept.
 
 ## What stands in the way
 
-The median restore is 2.7 times its limit on nearly idle links, and the slowest 1% five times. memcached's were 2.2 and 4.4 times on the first machines.
+The median restore is 2.7 times its limit on nearly idle links, and the slowest 1% five times. memcached's were 2.2 and 4.3 times on the first machines.
 
 - **One connection carries 0.13 to 0.28 GB/s here** (iperf3 between two idle machines), and some 0.01. A run of 16 MiB waits for one connection, and a restore for its slowest run.
 - **A node whose virtual machine is silent for 200 ms ends the prefix,** although the timeout is 8 s. So does a wait of a quarter of the timeout. memcached waits instead, which gives it more hits and a longer tail.
