@@ -94,3 +94,9 @@ p99 stayed at 42 to 55 ms during 30 s, and the transfers added 3 to 15% to the l
 
 `tests/hot_runs.rs` in the simulation runs the random fault schedules with backlogged links and hot prompts, and kills, restarts, pauses and cuts off each of the two copies without a miss. The handover's random histories
 run a second time with hot blocks. The abstract move model already lets the sender keep and serve its copy.
+
+## One run that cannot be redirected held back the others
+
+The long simulation of a lossy node failed: p99 stayed at 66.9 ms against 32.4 without the fault, although every client avoided that node. The first guess was that probes still waited for its retransmissions.
+A log of the gets showed one healthy node with three times the others' backlog. It shared a hot run with the lossy node, and a get that contained this run forbade redirects for all its runs.
+Such a run now has its own get, and p99 is 34.0 ms (one seed).

@@ -86,6 +86,11 @@ impl Health {
         self.nodes.values().any(|node| node.breaker.cause().is_none())
     }
 
+    /// Whether any member's breaker is open.
+    pub(super) fn has_open_breaker(&self) -> bool {
+        self.nodes.values().any(|node| node.breaker.cause().is_some())
+    }
+
     /// Returns why no request may go to the node.
     pub(super) fn find_failure(&self, id: NodeId) -> Option<Reason> {
         match self.find_cause(id)? {

@@ -137,7 +137,8 @@ impl Fetcher {
         context: &mut Context,
     ) {
         for (node, indexes) in gets.into_chain_order() {
-            let parts = indexes.chunk_by(|&first, &second| self.redirects.may_share_get(first, second));
+            let parts = indexes
+                .chunk_by(|&first, &second| self.redirects.may_share_get(first, second, blocks, context));
             for part in Vec::from_iter(parts) {
                 self.send_node_gets(node, part, is_probed, blocks, context);
             }

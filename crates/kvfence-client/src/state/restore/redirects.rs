@@ -33,13 +33,13 @@ enum Stage {
     Returned { is_replica_absent: bool },
 }
 
-/// Whether the breaker of a target of a block at `indexes` is open. A redirect would be in vain, and a replica's
+/// Whether the breaker of a target of block `index` is open. A redirect would be in vain, and a replica's
 /// transfer to a slow node would hold up the link.
-fn has_avoided_target(indexes: &[usize], blocks: &ReadBlocks, context: &Context) -> bool {
-    indexes.chunk_by(|&first, &second| blocks.find_run(first) == blocks.find_run(second)).any(|run| {
-        let targets = context.view.list_targets(Placement::from_run_key(&blocks.get_run_keys(run[0])[0]));
+fn has_avoided_target(index: usize, blocks: &ReadBlocks, context: &Context) -> bool {
+    context.health.has_open_breaker() && {
+        let targets = context.view.list_targets(Placement::from_run_key(&blocks.get_run_keys(index)[0]));
         targets.into_iter().any(|node| !context.health.is_closed(node))
-    })
+    }
 }
 
 /// By index, the redirected blocks and their commits at the origin.
@@ -66,10 +66,19 @@ impl Redirects {
         self.0.last_key_value().map_or(0, |(&index, _)| index + 1)
     }
 
-    /// Whether two blocks of one node can be in the same get.
-    pub(super) fn may_share_get(&self, first: usize, second: usize) -> bool {
+    /// Whether two blocks of one node can be in the same get. A run that cannot be redirected gets its own, because its
+    /// node has more load and needs to redirect the others.
+    pub(super) fn may_share_get(
+        &self,
+        first: usize,
+        second: usize,
+        blocks: &ReadBlocks,
+        context: &Context,
+    ) -> bool {
         let get_stage = |index| self.0.get(&index).map(|&(stage, _)| stage);
         get_stage(first) == get_stage(second)
+            && (blocks.find_run(first) == blocks.find_run(second)
+                || has_avoided_target(first, blocks, context) == has_avoided_target(second, blocks, context))
     }
 
     /// Returns the redirection and the cache rule of a get for the blocks at `indexes`, which may share it.
@@ -95,7 +104,7 @@ impl Redirects {
         let redirection = match self.0.get(&indexes[0]) {
             Some((Stage::Returned { is_replica_absent: true }, _)) => Redirection::ReplicaAbsent,
             Some(_) => Redirection::Forbidden,
-            None if has_avoided_target(indexes, blocks, context) => Redirection::Forbidden,
+            None if has_avoided_target(indexes[0], blocks, context) => Redirection::Forbidden,
             None => Redirection::Allowed { max_backlog_bytes: cost_bytes },
         };
         (redirection, CacheRule::new(context.health.get_cache_weight(node)))
