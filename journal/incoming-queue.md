@@ -37,7 +37,7 @@ No rule of leases or removals changes. A lease counts from the send time, and a 
 These were reasoned through and not built.
 
 **Smaller pulls were built and removed** (the commit "Size the gets of pulls by the link's rate"). After a get that took over 0.5 s, the next had what arrived in that time, and then at most doubled.
-That bounded the incoming queue, but the ignored `lossy_node_at_low_load_with_and_without_host_caches` failed with it and passes without it. The cause was not traced.
+That bounded the incoming queue, but the ignored `lossy_node_at_low_load_with_and_without_host_caches` failed with it and passes without it: 386 breakers closed for the lossy node. Why was not traced.
 
 ## Results
 
@@ -51,7 +51,10 @@ Scaled down by 64. Two runs shared four cores of a busy machine, so the restore 
 | | Its median | 0.7 to 2.8 s | 0.3 to 0.4 s |
 | | Longest restore from 5 s after the fault on | 93 to 1,004 ms | 76 to 643 ms |
 
-Four of the five runs with the coordinator had an earlier form of the wait, with the same timeouts. **These are not the results of the wait alone.**
+Four of the five runs with the coordinator had an earlier form of the wait, with the same timeouts.
+
+**The wait alone, which is what remains,** had three runs, each alone on its four cores: seed 2 with the coordinator, and seeds 2 and 3 with etcd. Each of these had lost an epoch in one of two or three earlier runs. None did now.
+The incoming queue reached 2.0 to 2.4 s, and the longest restore from 5 s after the fault on took 65 to 242 ms. So few runs, with less competition for the cores, show no rate.
 
 ## Limits
 
