@@ -53,7 +53,7 @@ Scaled down by 64. Two runs shared four cores of a busy machine, so the restore 
 
 Four of the five runs with the coordinator had an earlier form of the wait, with the same timeouts.
 
-**The wait alone, which is what remains,** had three runs, each alone on its four cores: seed 2 with the coordinator, and seeds 2 and 3 with etcd. Each of these had lost an epoch in one of two or three earlier runs. None did now.
+**The wait alone, which is what remains,** had three runs, each alone on its four cores: seed 2 with the coordinator, and seeds 2 and 3 with etcd. These had lost an epoch in 4 of 7 earlier runs. None did now.
 The incoming queue reached 2.0 to 2.4 s, and the longest restore from 5 s after the fault on took 65 to 242 ms. So few runs, with less competition for the cores, show no rate.
 
 ## Limits
