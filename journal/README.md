@@ -31,6 +31,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Client restarts](client-restarts.md) | When does a client open its connections, and why were calls late? |
 | [Send window](send-window.md) | How does the window keep a link busy on a busy CPU, and gets in order at a moderate load? |
 | [Link queue](link-queue.md) | How does a node's payload stay out of the way of its heartbeats? |
+| [Incoming queue](incoming-queue.md) | Why does a link that is slow in both directions end an epoch? |
 | [Diagnosis](diagnosis.md) | How are the causes of misses told apart, and what would a larger limit gain? |
 | [Token revocation](token-revocation.md) | Why are revocations in the configuration file? |
 | [Request shedding](request-shedding.md) | What does a node reject when it lacks CPU time? |
@@ -123,6 +124,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Adapter check](adapter-check.md) | Can a real engine still get a wrong hit, or be stopped by its surroundings? |
 | [Check of the quorum](quorum-check.md) | Do the new quorum and the evidence in address checks hold? |
 | [Check of the links](link-check.md) | Do the window and the link statements hold on real processes? |
+| [Check of the link queue](link-queue-check.md) | Do slow links, shared progress and disk batches keep the promises? |
+| [Check of replicas](replica-check.md) | Do replicas and kept stores keep the promises? |
 | [Check of the models](model-check.md) | Does a newly accepted model, front end or patch give a wrong hit? |
 | [Check of the disk and the host cache](disk-check.md) | Do their promises and figures hold on real processes? |
 | [GPU check](gpu-check.md) | What has run on a GPU? |
