@@ -368,3 +368,64 @@ fn full_nodes_shorten_a_new_chain_only_from_its_end() {
         }
     }
 }
+
+/// Starts calls for `block_count` blocks at random times, which ask for `load` times the link's rate. Returns the
+/// share of the link's capacity that is in their prefixes, after 8 of 24 timeouts. See `journal/sustained-overload.md`.
+fn measure_overload_share(
+    operation: Operation,
+    (block_bytes, link): (usize, Link),
+    timeout: Duration,
+    (block_count, load): (usize, f64),
+) -> f64 {
+    let mut fixture = Fixture::start(0, block_bytes, link);
+    let interval = Duration::from_secs_f64((block_count * block_bytes) as f64 / link.bytes_per_second / load);
+    let call_count = (24.0 * timeout.div_duration_f64(interval)).ceil() as u32;
+    let chains =
+        Vec::from_iter((0..call_count).map(|index| fixture.prepare_chain(operation, index, block_count)));
+    for (index, keys) in chains.iter().enumerate() {
+        fixture.start_call(operation, keys, timeout);
+        // The fractions of multiples of the golden ratio give exponential intervals.
+        let quantile = ((index + 1) as f64 * 0.618_034).fract();
+        fixture.cluster.world.run_for(interval.mul_f64(-(1.0 - quantile).ln()));
+    }
+    fixture.cluster.world.run_for(timeout + SECOND);
+    let mut records = fixture.cluster.world.get_records(fixture.client).to_vec();
+    records.sort_by_key(|record| record.started_at);
+    let first = chains.len() / 3;
+    let prefix: usize = match operation {
+        Store => (chains[first..].iter())
+            .map(|keys| {
+                fixture.cluster.world.run_call(fixture.writer, Lookup, keys.clone()).successful_blocks
+            })
+            .sum(),
+        _ => records[first..].iter().map(|record| record.successful_blocks).sum(),
+    };
+    prefix as f64 * load / ((chains.len() - first) * block_count) as f64
+}
+
+#[test]
+fn prefixes_under_sustained_overload_are_most_of_what_the_link_carries() {
+    for (block_bytes, gigabits, timeout, block_count) in [
+        (40 * MIB, 10.0, 1000, 7),
+        (40 * MIB, 10.0, 170, 2),
+        (2 * MIB, 1.0, 250, 4),
+        (MIB / 32, 0.008, 1000, 8),
+    ] {
+        for (operation, load) in [(Restore, 3.0), (Restore, 6.0), (Store, 6.0)] {
+            let (link, timeout) = (Link::from_gigabits(gigabits), timeout * MILLISECOND);
+            let share = measure_overload_share(operation, (block_bytes, link), timeout, (block_count, load));
+            assert!(share >= MIN_PREFIX_SHARE, "{operation:?}, {block_bytes} bytes, load {load}: {share:.2}");
+        }
+    }
+}
+
+/// The client's assumed rate is 20 times too high, so at first deadlines cancel all blocks.
+#[test]
+#[should_panic(expected = "known issue")]
+fn new_client_on_a_link_of_4_megabits_keeps_its_prefixes_under_sixfold_overload() {
+    let [control, share] = [(5, 3.0), (2, 6.0)].map(|shape| {
+        measure_overload_share(Restore, (MIB / 64, Link::from_gigabits(0.004)), SECOND / 4, shape)
+    });
+    assert!(control >= MIN_PREFIX_SHARE && share >= 0.5, "{control:.2}, {share:.2}");
+    assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefixes are {share:.2} of what the link carries");
+}

@@ -34,6 +34,8 @@ struct Round {
     /// The bytes that have left the window, and those of them that were transferred.
     released_bytes: usize,
     delivered_bytes: usize,
+    /// The bytes that deadlines have cancelled. The link has not made room for them, so they count as unreleased.
+    cut_bytes: usize,
     /// The longest delay that a call has reported in this round, and in the one before unless that has left nothing in
     /// flight. A call that waits for a busy node reports nothing meanwhile.
     node_delay: Duration,
@@ -126,6 +128,11 @@ impl LinkRate {
         self.stream_bytes_per_second = Some(self.stream_bytes_per_second.unwrap_or(0.0).max(rate));
     }
 
+    /// Records that a deadline cancels `byte_count` bytes in flight. Call it before [`Self::record_in_flight`].
+    pub(super) fn record_cut(&mut self, byte_count: usize) {
+        self.round.cut_bytes = byte_count;
+    }
+
     /// Records a change of the bytes in flight by a call whose nodes add `node_delay` to a transfer.
     pub(super) fn record_in_flight(
         &mut self,
@@ -140,7 +147,8 @@ impl LinkRate {
         }
         let max_time = self.compute_max_growth_time();
         let round = &mut self.round;
-        round.released_bytes += previous_bytes.saturating_sub(byte_count);
+        round.released_bytes +=
+            previous_bytes.saturating_sub(byte_count + std::mem::take(&mut round.cut_bytes));
         round.max_in_flight_bytes = round.max_in_flight_bytes.max(byte_count);
         round.node_delay = round.node_delay.max(node_delay);
         let elapsed = now.duration_since(round.started_at);

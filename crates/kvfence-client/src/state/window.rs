@@ -15,7 +15,7 @@ use super::link_peers::{LinkPeers, Progress};
 use super::link_rate::{LinkRate, QUEUE_TIME};
 use super::peak_rate::Delivery;
 
-/// The least payload in flight, which the clients on a link divide.
+/// The least payload in flight, which the clients on a link divide. [`REMAINING_TIME_SHARE`] bounds it.
 const MIN_WINDOW_BYTES: f64 = (256 << 10) as f64;
 /// The payload in flight takes at most this share of a call's remaining time, so the rate may fall to this share.
 const REMAINING_TIME_SHARE: f64 = 1.0 / 3.0;
@@ -94,6 +94,8 @@ struct Entry {
     transfer: Transfer,
     /// The first of the calls whose slices this one continues, as those of a slot ring do.
     first_call: CallId,
+    /// A call is *old* once half of the time from here to its deadline has passed.
+    added_at: Timestamp,
     demand: Demand,
 }
 
@@ -207,12 +209,17 @@ impl Window {
         let first_call = predecessor.map_or(call, |rank| self.entries[rank].first_call);
         self.slice_ends.insert((transfer.chain_hash, transfer.positions.end), rank);
         self.ranks.insert(call, rank);
-        self.entries.insert(rank, Entry { transfer, first_call, demand: Demand::default() });
+        self.entries.insert(rank, Entry { transfer, first_call, added_at: now, demand: Demand::default() });
     }
 
     pub(super) fn remove_call(&mut self, call: CallId, now: Timestamp) {
+        let Some(rank) = self.find_rank(call) else { return };
+        let entry = &self.entries[&rank];
+        if now >= entry.transfer.deadline {
+            self.rate.record_cut(entry.count_in_flight_bytes());
+        }
         self.set_demand(call, Demand::default(), now);
-        let Some(rank) = self.ranks.remove(&call) else { return };
+        self.ranks.remove(&call);
         let transfer = self.entries.remove(&rank).expect("a rank has an entry").transfer;
         let end = (transfer.chain_hash, transfer.positions.end);
         if self.slice_ends.get(&end) == Some(&rank) {
@@ -246,7 +253,8 @@ impl Window {
         let rank = self.waiting_calls.first().filter(|_| self.is_changed)?;
         let entry = &self.entries[rank];
         let total_bytes = self.in_flight_bytes + entry.demand.waiting_count * entry.transfer.block_bytes;
-        let grant = if total_bytes as f64 + self.peers.count_lead_bytes() <= self.compute_limit(entry, now) {
+        let limit = self.compute_limit(entry, now).min(self.compute_overload_limit(entry, now));
+        let grant = if total_bytes as f64 + self.peers.count_lead_bytes() <= limit {
             Some((rank.1, entry.demand.waiting_count))
         } else if now < self.scan_delay.1 && self.in_flight_bytes > self.scan_delay.0 / 2 {
             return None;
@@ -263,13 +271,22 @@ impl Window {
     /// Returns the first call that has room behind the calls before it. Later ones do not count, so none delays it.
     fn find_grant(&self, now: Timestamp) -> Option<(CallId, usize)> {
         let (mut groups, mut chain_nodes) = (BTreeMap::<_, Group>::new(), BTreeMap::new());
-        let mut remaining_bytes = 0;
+        let (mut remaining_bytes, mut late_chains) = (0, BTreeSet::new());
         for (rank, entry) in self.entries.iter().take(MAX_SCANNED_CALL_COUNT) {
             remaining_bytes += entry.count_remaining_bytes();
             let node = *chain_nodes.entry(entry.first_call).or_insert(entry.demand.node);
             let group = groups.entry(node).or_default();
             group.in_flight_bytes += entry.count_in_flight_bytes() as f64;
-            if entry.demand.waiting_count == 0 || std::mem::replace(&mut group.has_waiting_call, true) {
+            if entry.demand.waiting_count == 0 {
+                continue;
+            }
+            let overload_room = self.compute_overload_limit(entry, now) - self.in_flight_bytes as f64;
+            let max_count = (overload_room / entry.transfer.block_bytes as f64) as usize;
+            if max_count == 0 || late_chains.contains(&entry.first_call) {
+                late_chains.insert(entry.first_call);
+                continue;
+            }
+            if std::mem::replace(&mut group.has_waiting_call, true) {
                 continue;
             }
             let (limit, block_bytes) = (self.compute_limit(entry, now), entry.transfer.block_bytes as f64);
@@ -277,12 +294,34 @@ impl Window {
             let used_bytes: f64 =
                 groups.iter().map(|(&other, group)| group.in_flight_bytes.min(get_cap(other))).sum();
             let lead_bytes = self.peers.compute_charge(entry.compute_needed_rate(remaining_bytes, now));
-            let (room, waiting_count) = (limit - used_bytes - lead_bytes, entry.demand.waiting_count);
+            let (room, waiting_count) =
+                (limit - used_bytes - lead_bytes, entry.demand.waiting_count.min(max_count));
             if room > 0.0 && room >= (limit * MIN_GRANT_SHARE).min(waiting_count as f64 * block_bytes) {
                 return Some((rank.1, waiting_count.min((room / block_bytes).ceil() as usize)));
             }
         }
         None
+    }
+
+    /// Returns the payload of all calls, later ones included, up to which `entry` may request blocks.
+    ///
+    /// In an *overload*, the link cannot carry the remaining payload by the last waiting call's deadline. The first
+    /// call is then always about to expire, so an old call requests only blocks that will arrive. The last one has no
+    /// such limit, so a rate that is too low never leaves the link idle.
+    fn compute_overload_limit(&self, entry: &Entry, now: Timestamp) -> f64 {
+        let (deadline, rate) = (entry.transfer.deadline, self.rate.bytes_per_second());
+        let remaining_time = deadline.duration_since(now);
+        let is_old = now.duration_since(entry.added_at) >= remaining_time;
+        let is_overload = |last: &Entry| {
+            last.first_call != entry.first_call
+                && last.transfer.deadline > deadline
+                && last.compute_needed_rate(self.remaining_bytes, now) > rate
+        };
+        if is_old && self.waiting_calls.last().is_some_and(|rank| is_overload(&self.entries[rank])) {
+            rate * REMAINING_TIME_SHARE * remaining_time.saturating_sub(self.rate.round_trip()).as_secs_f64()
+        } else {
+            f64::INFINITY
+        }
     }
 
     /// Returns the payload that `entry` and the calls before it may have in flight.
@@ -304,9 +343,8 @@ impl Window {
         // Blocks that their nodes already have measure no rate, but each grant of them costs a round trip.
         let round_count = (REMAINING_TIME_SHARE * remaining_time / round_trip).max(1.0);
         let skipped_count = (demand.waiting_count as f64 / round_count).min(demand.skipped_count as f64);
-        (rate * (time + demand.node_delay.as_secs_f64()))
-            .max(skipped_count * block_bytes)
-            .max(MIN_WINDOW_BYTES / self.peers.count_clients())
+        let min_bytes = (MIN_WINDOW_BYTES / self.peers.count_clients()).min(rate * safe_time);
+        (rate * (time + demand.node_delay.as_secs_f64())).max(skipped_count * block_bytes).max(min_bytes)
     }
 }
 
