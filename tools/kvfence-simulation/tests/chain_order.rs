@@ -419,7 +419,7 @@ fn prefixes_under_sustained_overload_are_most_of_what_the_link_carries() {
     }
 }
 
-/// The client's assumed rate is 20 times too high, so at first deadlines cancel all blocks.
+/// Each call has 2 blocks, and the measured rate varies by a factor of 8.
 #[test]
 #[should_panic(expected = "known issue")]
 fn new_client_on_a_link_of_4_megabits_keeps_its_prefixes_under_sixfold_overload() {
