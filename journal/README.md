@@ -15,6 +15,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Arena](arena.md) | How do mixed block sizes share a hard memory limit, and how are they purged and erased? |
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
 | [Hot runs](hot-runs.md) | Should a hot run be spread, moved or replicated? |
+| [CPU time with replicas](cpu-with-replicas.md) | Where does the added CPU time go? |
 | [Third target](third-target.md) | Does a third target for each run pay? |
 | [Protocol 3](protocol-3.md) | What does each message mean, and what does the simulation check? |
 | [Handover](handover.md) | How does a node know that a move has ended? |
@@ -54,6 +55,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Block location](block-location.md) | Where does a client look for a block, and when is it a miss? |
 | [Chain order](chain-order.md) | How does a call that its deadline cuts keep a long prefix? |
 | [Shared link](shared-link.md) | How do the shards of an engine get equal prefixes on one link? |
+| [Sustained overload](sustained-overload.md) | Why did an overloaded link deliver almost no usable blocks? |
 | [Circuit breakers](circuit-breaker.md) | When does a client stop using a node, and where do its blocks go then? |
 | [Link statements](link-statements.md) | How does a client learn that a node's link is slow, and who decides `overloaded`? |
 | [Client deadlines](client-deadlines.md) | How does a call end in time when other threads of the client are preempted or panic? |
