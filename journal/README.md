@@ -153,6 +153,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Recomputation](recomputation.md) | How is the cost of a fault measured, and what was it in 0.2.0? |
 | [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Release measurements](release-measurements.md) | Which targets does 0.2.0 meet, and where is it slower than 0.1.0? |
+| [Results with replicas](results-with-replicas.md) | Which targets for speed are met, and what ends each workload's highest load? |
 | [Results of fdd6f10](results-fdd6f10.md) | Which targets for speed and recomputation are met, and which faults are open? |
 | [Speed after the failover work](speed-after-failover.md) | Where is the rewritten code slower than 0.2.0, and why? |
 | [Performance of 0.2.0](performance-0.2.0.md) | Which figures did release 0.2.0 document? |
