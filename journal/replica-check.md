@@ -85,3 +85,8 @@ No other test or rule of the checker had the premise, but `docs/testing.md` did.
 |---|---|
 | `cache_holds_exactly_the_most_popular_blocks` | As strict. Its successor compares the whole contents with a reference heap, which also fixes the margin. |
 | `test_purged_and_rewritten_blocks_do_not_come_from_the_cache` | The same assertions. A rewrite by the reader itself is no longer in it; the `purge` fault scenario has hits on kept stores, and this check had that case. |
+
+## A mutation that was caught only by chance
+
+Without the check of the sender's lease, `join-faults` passed in 2 of 7 runs. The scenario delays one block beyond the lease, and relied on the loads to read that block from its receiver.
+It now reads every node's copies after that round, and caught the mutation in 8 of 8 runs.

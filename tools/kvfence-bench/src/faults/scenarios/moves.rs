@@ -98,6 +98,8 @@ fn run_rounds(harness: &mut Harness, start_moves: fn(&mut Harness) -> Result<()>
     harness.run_for(harness.get_member_timeout());
     release_moves(harness);
     restore_ring(harness)?;
+    // Only one block of each connection was delayed, and the loads may never read it from its receiver.
+    harness.audit_copies(&harness.create_load_spec().workload)?;
 
     let workload = start_tenants(harness)?.workload;
     for fault in [Fault::Fence, Fault::Pause, Fault::Kill] {
