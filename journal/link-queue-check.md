@@ -64,3 +64,15 @@ Six runs had 805,633 hits, 23 GB of disk reads, 1,795 failed reads of records, a
 ## Not covered
 
 Slow incoming links, a drain of the slow node itself, purges of replicas, stores beside the progress file, TLS, and several machines.
+
+## Repeated on bee33a3c
+
+The cases on location passed: 15 runs without a wrong hit, a false miss or a lost epoch. **The progress file's cases failed in all three runs,** each by calls that lost one or two blocks although they fit their timeout.
+
+| Cut calls, one run for each cell | bee33a3c, seeds 100, 200, 300 | b590122b, seeds 200, 300 |
+|---|---|---|
+| Beside a client with a long deadline, of 20 | 2, 2, 0 | 0, 0 |
+| Beside one with a short deadline, of 20 | 0, 0, 1 | 0, 1 |
+| Beside a stopped process, of 16 | 2, 0, 0 | 0, 0 |
+
+So the change for [a sustained overload](sustained-overload.md) may have made the first case worse. That was not isolated, and the change stays, because without it an overloaded link delivers almost nothing.
