@@ -1,4 +1,4 @@
-# From the repository root: docker build --file deploy/Dockerfile --tag kvfence:0.3.0 .
+# From the repository root: docker build --file deploy/Dockerfile --tag kvfence:0.4.0 .
 FROM rust:1.95-slim-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
