@@ -34,18 +34,18 @@ tls:
   # The name in the certificate. Defaults to the seed name, RELEASE.NAMESPACE.svc.
   serverName: ""
 
-# Limits for each node, as in docs/tenants.md. Changes apply without a restart.
+# Limits for each node, as in docs/tenants.md. Changes apply without a restart, once the kubelet has updated the file.
 tenants:
   # Such as 8GiB and 24h.
   defaultQuota: ""
   defaultMaxAge: ""
-  # By tenant, such as {acme: 16GiB}.
+  # By tenant, such as {acme: 16GiB}. "" removes an entry, which null does not do with --reuse-values.
   quotas: {}
   maxAges: {}
   diskQuotas: {}
 
 node:
-  # A DaemonSet runs one node on each host that nodeSelector and affinity permit, and ignores replicas and partition.
+  # A DaemonSet runs one node on each host that nodeSelector and affinity permit, and ignores replicas, partition and topologySpreadConstraints.
   kind: StatefulSet
   replicas: 3
   # Block memory. The pod requests and is limited to this, plus 10% for the index of 4 KiB blocks, plus overheadMiB.
@@ -59,6 +59,8 @@ node:
   minReadySeconds: 0
   # An update leaves the pods with a lower index as they are. docs/upgrades.md uses this for a new protocol.
   partition: 0
+  # The markers in the nodes' configuration file. 0.3.0 refuses them, so a rollback needs false. No limit can then be removed without a restart.
+  configMarkers: true
   # One entry for each drive, with the size of the node's file on it. Leave room for the index that a restart writes.
   #   {sizeGiB: 1700, claim: {storageClassName: local-nvme, resources: {requests: {storage: 1750Gi}}}}
   #   {sizeGiB: 1700, volume: {hostPath: {path: /mnt/nvme0/kvfence, type: Directory}}}   # writable for user 65532
@@ -70,6 +72,7 @@ node:
   # By default the pods spread over hosts. A constraint without a labelSelector gets the nodes' own.
   topologySpreadConstraints: []
   initContainers: []
+  # Flags of `kvfence node`, as in docs/configuration.md. A --config here excludes revokedTokens and tenants.
   extraArgs: []
   extraEnv: []
   extraVolumes: []

@@ -95,10 +95,12 @@ revoked_tokens = {{ toJson . }}
 {{- end }}
 {{- end }}
 {{- range $table, $limits := dict "tenant_quota" $tenants.quotas "tenant_max_age" $tenants.maxAges "tenant_disk_quota" $tenants.diskQuotas }}
-{{- with $limits }}
+{{- if compact (values ($limits | default dict)) }}
 [{{ $table }}]
-{{- range $tenant, $limit := . }}
-{{ toJson $tenant }} = {{ toJson $limit }}
+{{- range $tenant, $limit := $limits }}
+{{- with $limit }}
+{{ toJson $tenant }} = {{ toJson . }}
+{{- end }}
 {{- end }}
 {{- end }}
 {{- end }}

@@ -11,7 +11,17 @@
 {{- $isDaemonSet := eq ($node.kind | default "StatefulSet") "DaemonSet" }}
 {{- $settings := include "kvfence.reloadedSettings" . }}
 {{- /* The file is mounted before it has a setting, so that a first revocation needs no restart. */}}
-{{- $hasConfig := or $settings (not (regexMatch "--config|KVFENCE_CONFIG" (toJson (list $node.extraArgs $node.extraEnv)))) }}
+{{- $hasConfig := not (regexMatch "--config|KVFENCE_CONFIG" (toJson (list $node.extraArgs $node.extraEnv))) }}
+{{- if and $settings (not $hasConfig) }}
+{{- fail "revokedTokens and tenants cannot apply, because node.extraArgs or node.extraEnv names a configuration file and a node reads only one; set them in that file" }}
+{{- end }}
+{{- $config := printf "format = 2%s\n[end]\n" $settings }}
+{{- if not (dig "configMarkers" true $node) }}
+{{- if regexMatch "(?m)^(revoked_tokens|.tenant_disk_quota)" $settings | or $node.disks }}
+{{- fail "node.configMarkers=false is for 0.3.0, which supports none of revokedTokens, tenants.diskQuotas and node.disks" }}
+{{- end }}
+{{- $config = printf "# Nodes refuse an empty file.%s\n" $settings }}
+{{- end }}
 {{- $coordinator := printf "embedded://%s-coordinator.%s.svc:7400" .Release.Name .Release.Namespace }}
 # The name resolves to every node, so it is the only seed that clients need.
 apiVersion: v1
@@ -34,7 +44,7 @@ metadata:
   name: {{ .Release.Name }}
   labels: {{- $objectLabels | nindent 4 }}
 data:
-  node.toml: {{ printf "format = 2%s\n[end]\n" $settings | toJson }}
+  node.toml: {{ toJson $config }}
 ---
 {{- end }}
 # Placement hashes the node names. A StatefulSet's pod names are stable, and so are the names of a DaemonSet's hosts.
