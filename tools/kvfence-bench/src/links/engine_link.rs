@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use kvfence_client::stream::{Direction, Event, SlotRing};
-use kvfence_client::{Client, ClientConfig, Identity, KeyChain};
+use kvfence_client::{Client, ClientConfig, Identity, KeyChain, Outcome};
 use kvfence_standin::{BlockSeed, StandinIdentity};
 use serde::Serialize;
 
@@ -86,6 +86,10 @@ pub struct Measurement {
     carried_blocks: f64,
     /// The share of the calls' time in which that link was busy.
     link_use: f64,
+    /// For each chain, the results of its blocks in the call.
+    call_results: Vec<String>,
+    /// The same in the restore that finds out what a store has left on the nodes.
+    verification_results: Vec<String>,
     pub wrong_hits: usize,
 }
 
@@ -103,6 +107,19 @@ impl fmt::Display for Measurement {
             self.link_use,
         )
     }
+}
+
+/// Returns the index ranges of the blocks with equal results, such as `0..27 committed/ok`.
+fn describe_results(outcome: &Outcome) -> String {
+    let mut end = 0;
+    let groups = outcome
+        .blocks
+        .chunk_by(|first, second| (first.status, first.reason) == (second.status, second.reason));
+    let descriptions = groups.map(|blocks| {
+        end += blocks.len();
+        format!("{}..{end} {}/{}", end - blocks.len(), blocks[0].status, blocks[0].reason)
+    });
+    Vec::from_iter(descriptions).join(", ")
 }
 
 /// A new prompt, and memory for its blocks.
@@ -127,16 +144,15 @@ impl Chain {
         Ok(Self { keys: identity.derive_keys(&tokens)?, seeds, state, slots })
     }
 
-    /// Returns the hits of a restore.
-    fn run_call(&mut self, client: &Client, direction: Direction) -> Result<usize> {
+    fn run_call(&mut self, client: &Client, direction: Direction) -> Result<Outcome> {
         Ok(match direction {
-            Direction::Restore => client.restore(&self.keys, &mut self.state, TIMEOUT)?.prefix_blocks,
-            Direction::Store => client.store(&self.keys, &self.state, TIMEOUT)?.prefix_blocks,
+            Direction::Restore => client.restore(&self.keys, &mut self.state, TIMEOUT)?,
+            Direction::Store => client.store(&self.keys, &self.state, TIMEOUT)?,
         })
     }
 
     /// Like [`Self::run_call`], through a ring of slots.
-    fn run_stream(&mut self, client: &Arc<Client>, direction: Direction) -> Result<usize> {
+    fn run_stream(&mut self, client: &Arc<Client>, direction: Direction) -> Result<Outcome> {
         let block_bytes = self.keys.identity().block_bytes();
         let slots = std::mem::take(&mut self.slots);
         let ring = SlotRing::new(client.clone(), direction, slots, BLOCKS_PER_SLOT * block_bytes);
@@ -147,7 +163,7 @@ impl Chain {
             for event in events {
                 let mut batch = match event {
                     Event::Batch(batch) => batch,
-                    Event::End(_, outcome) => return Ok(outcome.prefix_blocks),
+                    Event::End(_, outcome) => return Ok(outcome),
                 };
                 let blocks = batch.blocks();
                 let state = &mut self.state[blocks.start * block_bytes..blocks.end * block_bytes];
@@ -209,7 +225,7 @@ impl Testbed<'_> {
             chain.state.fill(0);
         }
         let (first_seconds, start) = (self.read_busy_seconds(direction)?, Instant::now());
-        let hit_counts = thread::scope(|scope| {
+        let outcomes = thread::scope(|scope| {
             let threads = Vec::from_iter(chains.iter_mut().enumerate().map(|(index, chain)| {
                 let client = &self.clients[if case == Case::ConcurrentCalls { 0 } else { index }];
                 scope.spawn(move || match case.has_slot_rings() {
@@ -226,18 +242,31 @@ impl Testbed<'_> {
         thread::sleep(DRAIN_TIME);
         let carried_bytes = (self.read_busy_seconds(direction)? - first_seconds) * payload_rate;
         let (mut prefixes, mut wrong_hits) = (Vec::new(), 0);
-        for (chain, mut hit_count) in chains.iter_mut().zip(hit_counts) {
+        let (call_results, mut verification_results) =
+            (Vec::from_iter(outcomes.iter().map(describe_results)), Vec::new());
+        for (chain, mut outcome) in chains.iter_mut().zip(outcomes) {
             if is_store {
                 chain.state.fill(0);
-                hit_count = self.writer.restore(&chain.keys, &mut chain.state, SETUP_TIMEOUT)?.prefix_blocks;
+                outcome = self.writer.restore(&chain.keys, &mut chain.state, SETUP_TIMEOUT)?;
+                verification_results.push(describe_results(&outcome));
             }
-            prefixes.push(hit_count);
-            wrong_hits += chain.count_wrong_hits(hit_count);
+            prefixes.push(outcome.prefix_blocks);
+            wrong_hits += chain.count_wrong_hits(outcome.prefix_blocks);
         }
         let prefix_blocks =
             if case.has_shards() { prefixes.into_iter().min().unwrap_or(0) } else { prefixes.iter().sum() };
         let carried_blocks = carried_bytes / block_bytes as f64;
-        Ok(Measurement { block_bytes, is_store, case, prefix_blocks, carried_blocks, link_use, wrong_hits })
+        Ok(Measurement {
+            block_bytes,
+            is_store,
+            case,
+            prefix_blocks,
+            carried_blocks,
+            link_use,
+            call_results,
+            verification_results,
+            wrong_hits,
+        })
     }
 }
 
