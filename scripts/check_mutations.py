@@ -73,11 +73,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             }""",
         ),
     ],
-    "unknown-status": [
-        Edit(
-            "client/src/state/store/steps.rs", "self.steps[index] == WriteStep::CommitSent { Status::Unknown"
-        )
-    ],
+    "unknown-status": [Edit("client/src/state/store/steps.rs", "may_be_committed { Status::Unknown")],
     "key-tenant": [skip_statement(IDENTITY, "add_field(1, self.namespace.tenant.as_bytes());")],
     "key-model-version": [skip_statement(IDENTITY, "add_field(2, self.namespace.model_version.as_bytes());")],
     "key-layout": [skip_statement(IDENTITY, "add_field(3, self.layout.as_bytes());")],

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use kvfence_client::Operation::{self, Lookup, Restore, Store};
 use kvfence_client::{Identity, KeyChain};
-use kvfence_simulation::{CallRecord, Fault, HostId, Link, Settings, Workload};
+use kvfence_simulation::{CallRecord, Fault, HostId, Link, Settings, Workload, World};
 use support::{Cluster, HOUR, SECOND};
 
 /// The least share of what the link can carry within the timeout that must be in a prefix.
@@ -348,6 +348,29 @@ fn slow_or_paused_node_leaves_the_window_to_calls_for_other_nodes() {
             assert!(latencies[6] < 100 * MILLISECOND, "{operation:?}: {latencies:?}");
         }
     }
+}
+
+/// The lookup meets the silence, so the node's breaker opens while the store is sending blocks there.
+#[test]
+fn cut_store_repeats_the_uploads_that_a_stall_has_ended_before_later_blocks() {
+    let link = Link::from_gigabits(6.25);
+    let mut fixture = Fixture::start(0, 10 * MIB, link);
+    let [lookup_keys, keys] =
+        [(Restore, 0), (Store, 1)].map(|(operation, index)| fixture.prepare_chain(operation, index, 256));
+    let counts = Vec::from_iter(
+        fixture.cluster.hosts.iter().map(|&host| (host, fixture.cluster.world.count_blocks(host))),
+    );
+    let find_receiver =
+        |world: &World| counts.iter().find(|&&(host, count)| world.count_blocks(host) > count);
+    fixture.start_call(Store, &keys, 2 * SECOND);
+    fixture.cluster.world.run_until(SECOND, |world| find_receiver(world).is_some()).unwrap();
+    let &(host, _) = find_receiver(&fixture.cluster.world).unwrap();
+    fixture.cluster.world.inject_fault(Fault::Pause(host, 300 * MILLISECOND));
+    fixture.cluster.world.start_call_with(fixture.client, (Lookup, lookup_keys), SECOND, true);
+    let stored_count = fixture.wait_for_calls(2)[0].successful_blocks;
+    fixture.cluster.world.run_for(SECOND);
+    let prefix = fixture.cluster.world.run_call(fixture.writer, Lookup, keys).successful_blocks;
+    assert!((100..256).contains(&stored_count) && prefix + 4 >= stored_count, "{prefix} of {stored_count}");
 }
 
 #[test]

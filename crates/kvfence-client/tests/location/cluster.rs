@@ -82,6 +82,12 @@ pub enum Fault {
     Silent,
     /// It closes the connection of its next request.
     ClosesOnce,
+    /// It closes the connection of its next commit, before or after executing it.
+    LosesCommit {
+        is_executed: bool,
+    },
+    /// It closes the connection of its next commit, and then refuses connections.
+    CrashesAtCommit,
     /// It does not answer a request for its ring.
     WithholdsRing,
     /// It reports a slow link.
@@ -94,6 +100,8 @@ pub struct Node {
     pub blocks: HashMap<BlockKey, Duration>,
     pub fault: Option<Fault>,
     pub has_max_age: bool,
+    /// Otherwise it grants every reserve.
+    pub reports_present_blocks: bool,
     pub last_purge: LastPurge,
     pub requests: Vec<Request>,
     reserved_keys: Vec<BlockKey>,
@@ -139,6 +147,9 @@ impl Node {
             }
             Request::Reserve(reserve) => {
                 let outcomes = reserve.batch.keys[reserve.batch.context_count as usize..].iter().map(|key| {
+                    if self.reports_present_blocks && self.blocks.contains_key(key) {
+                        return ReserveOutcome::AlreadyPresent;
+                    }
                     self.reserved_keys.push(*key);
                     ReserveOutcome::Granted(ReservationId(self.reserved_keys.len() as u64 - 1))
                 });
@@ -186,6 +197,7 @@ impl Cluster {
             blocks: HashMap::new(),
             fault: None,
             has_max_age: false,
+            reports_present_blocks: false,
             last_purge: LastPurge { age: HOUR, completion: Some(Completion { age: HOUR, revision: 0 }) },
             requests: Vec::new(),
             reserved_keys: Vec::new(),
@@ -301,7 +313,16 @@ impl Cluster {
     fn send_request(&mut self, connection: ConnectionId, request_id: u64, request: Request) {
         let Some(&index) = self.connections.get(&connection) else { return };
         let node = &mut self.nodes[index];
-        if node.fault.take_if(|fault| *fault == Fault::ClosesOnce).is_some() {
+        let is_closing = |fault: &mut Fault| match fault {
+            Fault::LosesCommit { .. } | Fault::CrashesAtCommit => matches!(request, Request::Commit { .. }),
+            _ => *fault == Fault::ClosesOnce,
+        };
+        if let Some(fault) = node.fault.take_if(is_closing) {
+            match fault {
+                Fault::LosesCommit { is_executed: true } => _ = node.answer_request(index, &request),
+                Fault::CrashesAtCommit => node.fault = Some(Fault::Unreachable(Reason::ConnectionFailed)),
+                _ => {}
+            }
             self.connections.remove(&connection);
             return self.state.handle_closed(self.now, connection, Reason::ConnectionFailed);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_client::state::RingOffer;
-use kvfence_client::{KeyChain, Reason, Ring};
+use kvfence_client::{KeyChain, Reason, Ring, Status};
 use kvfence_core::location::{Placement, list_block_candidates};
 use kvfence_core::message::Request;
 use kvfence_core::rendezvous::Ranking;
@@ -48,6 +48,29 @@ fn store_uses_the_first_reachable_target_or_fails() {
         assert_eq!(get_last_result(&cluster.store(&keys)), expected);
         let asked_nodes = cluster.list_asked_nodes(|request| matches!(request, Request::Reserve(_)));
         assert_eq!(asked_nodes, Vec::from_iter(targets.get(failed_count).copied()));
+    }
+}
+
+#[test]
+fn lost_commit_is_repeated_on_its_node_and_on_no_other() {
+    let (ring, keys) = (create_ring(1, &[Active; 8]), derive_keys(0, 8));
+    let target = list_run_targets(&ring, &keys)[0];
+    for (fault, expected_result, expected_prefix) in [
+        (Fault::LosesCommit { is_executed: false }, (Status::Committed, Reason::Ok), 8),
+        (Fault::LosesCommit { is_executed: true }, (Status::Unknown, Reason::AlreadyPresent), 8),
+        (Fault::CrashesAtCommit, (Status::Unknown, Reason::ConnectionFailed), 0),
+    ] {
+        let mut cluster = Cluster::start(&ring);
+        (cluster.nodes[target].fault, cluster.nodes[target].reports_present_blocks) = (Some(fault), true);
+        let outcome = cluster.store(&keys);
+        assert_eq!((outcome.blocks[0].status, outcome.blocks[0].reason), expected_result);
+        assert_eq!(
+            (outcome.prefix_blocks, cluster.nodes[target].blocks.len()),
+            (expected_prefix, expected_prefix)
+        );
+        assert!(
+            (0..8).all(|index| index == target || !cluster.nodes[index].blocks.contains_key(&keys.keys()[0]))
+        );
     }
 }
 

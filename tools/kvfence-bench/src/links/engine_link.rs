@@ -194,6 +194,8 @@ fn connect_client(servers: &Servers) -> Result<Client> {
     let config = ClientConfig {
         token: Some(servers.token.trim().parse()?),
         host_cache_bytes: Some(0),
+        // Otherwise a delay of the machine would end a prefix, also that of a store's verification.
+        stall_timeout: SETUP_TIMEOUT,
         ..ClientConfig::new(&servers.addresses)
     };
     let client = Client::new(config)?;

@@ -138,7 +138,7 @@ impl Client {
         context: &mut Context,
     ) {
         let Some(call) = self.calls.get(&call).filter(|_| context.settings.keeps_stores) else { return };
-        let (keys, attempt_id) = (&call.request.keys, call.slots[index].attempt_id);
+        let (keys, attempt_id) = (&call.request.keys, call.slots[index].attempt_ids.last().copied());
         let payload = generate_payload(attempt_id.expect("a committed block was uploaded"));
         let block = CachedBlock { grant, commit, payload, confirmed_at: context.network.now };
         let cache = context.host_caches.get_mut(&self.host).expect("the host has a cache");

@@ -21,10 +21,11 @@ use crate::workload::CallRecord;
 const TIMER_PRECISION: Duration = Duration::from_millis(2);
 
 /// The caller's memory for one block.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Slot {
     payload: Option<Payload>,
-    pub(super) attempt_id: Option<usize>,
+    /// One for each upload of the block. Its status must hold for all of them.
+    pub(super) attempt_ids: Vec<usize>,
     /// Whether the block has passed the final check.
     is_accepted: bool,
 }
@@ -175,7 +176,7 @@ impl Client {
             let is_stored =
                 matches!(block.status, Status::Committed | Status::AlreadyPresent | Status::InProgress);
             stored_blocks += usize::from(is_stored);
-            if let Some(attempt_id) = call.slots[index].attempt_id {
+            for &attempt_id in &call.slots[index].attempt_ids {
                 let may_be_committed = matches!(block.status, Status::Committed | Status::Unknown);
                 context.checker.record_store_result(attempt_id, may_be_committed);
             }

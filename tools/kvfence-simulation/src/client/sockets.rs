@@ -335,7 +335,7 @@ impl Client {
             let checksum = attempt_id.and_then(|attempt_id| {
                 let mut payload = generate_payload(attempt_id);
                 let checksum = call.map(|call| {
-                    call.slots[upload.index].attempt_id = Some(attempt_id);
+                    call.slots[upload.index].attempt_ids.push(attempt_id);
                     self.unchecked_blocks.push((upload.call, upload.index));
                     Checksum::compute(&call.request.keys.keys()[upload.index], &payload)
                 });

@@ -14,7 +14,7 @@ use crate::outcome::Reason;
 use crate::state::action::{Action, ConnectionId, NodeId, Notice};
 use crate::state::call::Call;
 use crate::state::context::{Failure, Recovery};
-use crate::state::pool::{ClosedConnection, Pending};
+use crate::state::pool::{ClosedConnection, Pending, Upload};
 use crate::state::store::SentBlock;
 
 impl State {
@@ -132,9 +132,9 @@ impl State {
                 .pool
                 .find_open(connection)
                 .and_then(|(_, table)| table.find_upload(reservation));
-            let Some((call, index)) = upload.map(|upload| (upload.call, upload.index)) else { return };
+            let Some(&Upload { call, index, is_abandoned, .. }) = upload else { return };
             // A call that has ended has reported the block as aborted.
-            match checksum.filter(|_| state.calls.contains_key(&call)) {
+            match checksum.filter(|_| !is_abandoned && state.calls.contains_key(&call)) {
                 Some(checksum) => state.update_store(call, |store, context| {
                     store.commit_block(index, SentBlock { connection, reservation, checksum }, context)
                 }),

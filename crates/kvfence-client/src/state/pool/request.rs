@@ -167,4 +167,6 @@ pub(in crate::state) struct Upload {
     pub(in crate::state) charge: usize,
     /// When the reply to its reserve arrived.
     pub(in crate::state) reserved_at: Timestamp,
+    /// Whether the call has stopped waiting for it, and may be sending the block elsewhere. It ends with an abort.
+    pub(in crate::state) is_abandoned: bool,
 }

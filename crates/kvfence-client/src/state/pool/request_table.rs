@@ -155,11 +155,12 @@ impl RequestTable {
             }
         }
         blocks.extend(self.iter_upload_blocks());
+        self.uploads.values_mut().for_each(|upload| upload.is_abandoned = true);
         (blocks, get_ids)
     }
 
     fn iter_upload_blocks(&self) -> impl Iterator<Item = AwaitedBlocks> {
-        self.uploads.values().map(|upload| AwaitedBlocks {
+        self.uploads.values().filter(|upload| !upload.is_abandoned).map(|upload| AwaitedBlocks {
             call: upload.call,
             kind: RequestKind::Upload,
             indexes: vec![upload.index],

@@ -21,7 +21,7 @@ use steps::{WriteBlocks, WriteStep};
 use super::action::{CallRequest, ConnectionId, NodeId};
 use super::answers::{Decision, check_answer};
 use super::blocks::Blocks;
-use super::context::{Context, Failure, Responder};
+use super::context::{Context, Failure, Recovery, Responder};
 use super::pool::{Answer, AwaitedBlocks, Pending, RequestKind, Reserve, Upload};
 use super::timers::Timer;
 use crate::outcome::{Outcome, Reason};
@@ -133,12 +133,20 @@ impl Store {
         self.reserver.reserve_run(run_index, node, room, &mut self.blocks, context);
     }
 
+    /// A block whose upload or commit was lost is reserved again. Its run goes before the later ones, whose blocks would
+    /// be of no use behind a hole.
     pub(super) fn handle_failure(&mut self, awaited: &AwaitedBlocks, failure: Failure) {
         let (blocks, indexes) = (&mut self.blocks, awaited.indexes.iter().copied());
         match awaited.kind {
             RequestKind::Ages => self.ages.handle_failure(&awaited.indexes, failure, blocks),
             RequestKind::Reserve => {
                 indexes.for_each(|index| self.reserver.handle_failure(index, failure, blocks))
+            }
+            RequestKind::Upload | RequestKind::Commit if failure.recovery == Recovery::Repeat => {
+                for index in indexes {
+                    blocks.record_loss(index, failure.reason);
+                    self.reserver.handle_failure(index, failure, blocks);
+                }
             }
             _ => indexes.for_each(|index| blocks.fail(index, failure.reason)),
         }
@@ -175,6 +183,7 @@ impl Store {
                         index,
                         charge: reserve.charge,
                         reserved_at: context.now,
+                        is_abandoned: false,
                     };
                     context.pool.start_upload(connection, reservation, upload);
                     continue;

@@ -192,6 +192,10 @@ impl Reserver {
             }
             Err((node, reason)) => (node, Some(reason)),
         };
+        if blocks.fail_commits_lost_elsewhere(run_index, node) {
+            // That has marked the run for another decision.
+            return;
+        }
         destination.node = Some(node);
         for index in Vec::from_iter(blocks.list_blocks_in(run_index, WriteStep::Unreserved)) {
             blocks.set_node(index, node, &context.view);
@@ -227,7 +231,7 @@ impl Reserver {
         }
     }
 
-    /// Handles the loss or the rejection of the reserve for block `index`.
+    /// Handles the loss or the rejection of the reserve for block `index`, or the loss of its upload or commit.
     pub(super) fn handle_failure(&mut self, index: usize, failure: Failure, blocks: &mut WriteBlocks) {
         if failure.recovery == Recovery::GiveUp
             || failure.recovery == Recovery::Repeat && !blocks.count_retry(index)

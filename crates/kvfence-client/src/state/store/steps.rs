@@ -1,8 +1,10 @@
 //! The progress of each block of a store.
 
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
 use crate::outcome::{Outcome, Reason, Status};
+use crate::state::action::NodeId;
 use crate::state::answers::Decision;
 use crate::state::blocks::Blocks;
 use crate::state::window::{NodeRoom, Window};
@@ -23,6 +25,8 @@ pub(super) enum WriteStep {
 pub(super) struct WriteBlocks {
     blocks: Blocks,
     steps: Vec<WriteStep>,
+    /// By index, why a commit got no reply. Its node may have executed it.
+    lost_commits: BTreeMap<usize, Reason>,
 }
 
 impl Deref for WriteBlocks {
@@ -41,7 +45,7 @@ impl DerefMut for WriteBlocks {
 
 impl WriteBlocks {
     pub(super) fn new(blocks: Blocks) -> Self {
-        Self { steps: vec![WriteStep::Unreserved; blocks.len()], blocks }
+        Self { steps: vec![WriteStep::Unreserved; blocks.len()], lost_commits: BTreeMap::new(), blocks }
     }
 
     pub(super) fn get_step(&self, index: usize) -> WriteStep {
@@ -68,9 +72,32 @@ impl WriteBlocks {
         }
     }
 
+    /// Records that the upload or the commit of block `index` was lost for `reason`.
+    pub(super) fn record_loss(&mut self, index: usize, reason: Reason) {
+        if self.steps[index] == WriteStep::CommitSent {
+            self.lost_commits.insert(index, reason);
+        }
+    }
+
+    /// Fails the run's unreserved blocks whose lost commits went to another node than `target`. An outcome names one node
+    /// for each block, so a call commits it on no second one. Returns whether there were any.
+    pub(super) fn fail_commits_lost_elsewhere(&mut self, run_index: usize, target: NodeId) -> bool {
+        let failures = Vec::from_iter(
+            (self.lost_commits.range(self.get_run(run_index)))
+                .filter(|&(&index, _)| {
+                    self.steps[index] == WriteStep::Unreserved && self.get_node(index) != target
+                })
+                .map(|(&index, &reason)| (index, reason)),
+        );
+        failures.iter().for_each(|&(index, reason)| self.fail(index, reason));
+        !failures.is_empty()
+    }
+
     /// Settles block `index` with its node's answer.
     pub(super) fn settle(&mut self, index: usize, reason: Reason) {
-        self.blocks.record_result(index, reason.to_store_status(), reason);
+        let is_unknown = reason != Reason::Ok && self.lost_commits.contains_key(&index);
+        let status = if is_unknown { Status::Unknown } else { reason.to_store_status() };
+        self.blocks.record_result(index, status, reason);
         self.steps[index] = WriteStep::Settled;
     }
 
@@ -81,7 +108,9 @@ impl WriteBlocks {
     }
 
     fn get_failure_status(&self, index: usize, reason: Reason) -> Status {
-        if self.steps[index] == WriteStep::CommitSent { Status::Unknown } else { reason.to_store_status() }
+        let may_be_committed =
+            self.steps[index] == WriteStep::CommitSent || self.lost_commits.contains_key(&index);
+        if may_be_committed { Status::Unknown } else { reason.to_store_status() }
     }
 
     pub(super) fn apply_decision(&mut self, index: usize, decision: Decision) {
