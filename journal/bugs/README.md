@@ -1,0 +1,232 @@
+# Bugs
+
+One entry for each bug, with its cause, fix and test. [The journal](../README.md) has the design decisions.
+
+- [Moves were abandoned](abandoned-moves.md)
+- [The 33rd admin connection closes the oldest one](admin-connection-closed-early.md)
+- [Queued age reports were dropped when their receiver began to drain](age-reports-dropped-at-drain.md)
+- [Young blocks expire early after millions of moves](age-sketch-expires-young-blocks.md)
+- [Two Python arguments raised undocumented exceptions](argument-exception-types.md)
+- [A background store escaped a purge](background-store-after-purge.md)
+- [Dropping a client cancelled its background stores](background-store-of-dropped-client.md)
+- [One activation scale for a batch](batch-activation-scale.md)
+- [A quantizer hides a bfloat16 overflow](bfloat16-overflow.md)
+- [Clients never returned to a repaired link](breaker-never-closes.md)
+- [A burst of writes evicted a model version in regular use](burst-evicts-version.md)
+- [A test's close raced with the node's reply](callback-test-raced-with-a-reply.md)
+- [Awaited calls hung after the thread limit](callbacks-at-thread-limit.md)
+- [Two secrets with CR line ends were read as one](carriage-return-in-secret.md)
+- [A node started in a cgroup without room for it](cgroup-available-memory.md)
+- [Changing a maximum age node by node expired blocks with two copies](changed-max-age.md)
+- [`check-engine` accepts a reference that loads from kvfence](check-engine-reference.md)
+- [A client that started during a join missed blocks](client-starts-during-join.md)
+- [`close()` missed a call that was just starting](close-missed-a-starting-call.md)
+- [With an outage limit, no node serves after a restore of etcd](cold-restore-with-outage-limit.md)
+- [A complete drain lost its last commits](commit-at-end-of-drain.md)
+- [Clusters under a custom prefix never compacted etcd](compaction-with-custom-prefix.md)
+- [A panic left a connection neither open nor closed](connection-task-panic.md)
+- [A coordinator without `tls_server_name` reloads a certificate with any name](coordinator-certificate-name.md)
+- [A copy of a `KeyChain` lost its state time](copied-keys-lose-state-time.md)
+- [Later stores on a substitute defer the copies of earlier ones](copies-deferred-by-later-stores.md)
+- [Members whose keys an operator deleted stayed in the ring](deleted-member-key.md)
+- [The demo failed with a cluster's variables](demo-environment.md)
+- [A lost node stayed in the ring while its removers restarted](departed-removers.md)
+- [The direct connector refuses a model with only window layers](direct-window-refused.md)
+- [A drain soon after a join lost all blocks](drain-after-join.md)
+- [A drain lost the share of a member without outbound connections](drain-beside-member-without-outbound-connections.md)
+- [A drain lost the share of a member that clients cannot use](drain-beside-unusable-member.md)
+- [A drain logged purged blocks as lost](drain-logs-purged-blocks-as-lost.md)
+- [A drain logged blocks as lost that substitutes held](drain-logs-substituted-blocks-as-lost.md)
+- [After 32 purges, a new node refused earlier state of every tenant](dropped-purge-scopes.md)
+- [A duplicate outlived the maximum age](duplicate-age.md)
+- [A moved duplicate outlived a new maximum age](duplicate-moves-to-reporter.md)
+- [A maximum age of `30M` lasted 30 months](duration-in-months.md)
+- [Earlier state was refused without a purge](earlier-state-refused.md)
+- [Evicted bytes stayed in a reservation](erasure-behind-reservation.md)
+- [Short-lived clients never erased unconfirmed copies](erasure-with-short-lived-clients.md)
+- [Nodes selected an etcd learner](etcd-learner.md)
+- [With an etcd user, a stalled follower got healthy nodes removed](etcd-refused-token.md)
+- [A node exited at its thread limit](etcd-thread-limit.md)
+- [Nodes dropped their blocks although etcd was not restored](etcd-timeout-as-restore.md)
+- [With an etcd user, nodes never returned after a restore or a wipe](etcd-token-after-restore.md)
+- [Checks excused violations](excusing-checks.md)
+- [An exit aborted while a daemon thread created the first client](exit-during-first-import.md)
+- [Engines with and without quantized activations shared blocks](explicit-null-activation.md)
+- [A buffer stayed exported after `close()`](export-after-close.md)
+- [A failed fallback was reported as `not_found`](fallback-failure-as-miss.md)
+- [No fallback to the previous owner in a large resize](fallback-in-large-resize.md)
+- [Model files that are replaced during the start](files-replaced-during-start.md)
+- [A joiner that had its blocks hid the previous owner from a new client](filled-joiner-hides-owner.md)
+- [A healthy first node was not ready beside a faulty joiner](first-node-unready-beside-faulty-joiner.md)
+- [A forked child's first calls used an old token](fork-after-rotation.md)
+- [A child that was forked during restores crashed or hung](fork-during-restores.md)
+- [A full link carried mostly cancelled restores](full-link-goodput.md)
+- [Each new process waited again for a stopped holder of the growth lock](growth-lock-wait-restarted.md)
+- [A handshake of several round trips counted as one silence](handshake-as-silence.md)
+- [Confirmed blocks that no reader found](hidden-continuations.md)
+- [A stopped process lets the host cache exceed its size](host-cache-size.md)
+- [The host cache kept the state of its start](host-cache-start-state.md)
+- [New metadata of a Hub blob stops an engine's start](hub-blob-metadata.md)
+- [A variable that quantizes activations escaped the float16 rule](humming-variable.md)
+- [Split GGUF files and SGLang's kernel releases are not in the identity](identity-omissions.md)
+- [An idle client kept using its old token](idle-client-kept-its-token.md)
+- [Accepted maximum ages had no effect](ignored-max-ages.md)
+- [The test of the index's size failed now and then](index-test-counts-code.md)
+- [An awaited call hung on an event loop that a forked child inherited](inherited-event-loop.md)
+- [The interpreter aborted at exit, hung under gevent, or overflowed its stack](interpreter-crashes.md)
+- [An invalid certificate replaced a valid one](invalid-certificate.md)
+- [Joiners hid a substitute from its own writer](joiners-hide-substitute.md)
+- [A late age report expired fresh blocks](late-age-report.md)
+- [`restore_async` was late with large blocks](late-async-restore.md)
+- [Late calls with full CPUs and long chains](late-calls.md)
+- [A node served purged blocks after the refusal of their state had ended](lease-outlasts-purge-delay.md)
+- [Faults that the client misjudges](limits-of-failover.md)
+- [Hits after a removal or a purge, outside the assumptions of fencing](limits-of-fencing.md)
+- [A node that listened on a host name checked new certificates against that name](listen-name-certificate.md)
+- [An upgrade step removed a maximum age on old nodes](literal-limit-on-old-nodes.md)
+- [An abort during an LMCache load ends the engine](lmcache-abort.md)
+- [A prefetch made an LMCache chunk from before a purge look new](lmcache-concurrent-copies.md)
+- [A closed connection to a live LMCache server leaks pages](lmcache-connection-reset.md)
+- [An LMCache server that restarts between two heartbeats ends all caching](lmcache-fast-restart.md)
+- [A forced clear of LMCache commits wrong state](lmcache-forced-clear.md)
+- [LMCache could add another L2 adapter after the check](lmcache-later-adapter.md)
+- [A request id is parsed as a lease renewal](lmcache-lease-request-id.md)
+- [After an abort and a purge, LMCache stops storing](lmcache-locked-chunks.md)
+- [An engine waits for answers that its LMCache server has lost](lmcache-lost-answers.md)
+- [An engine loses pages when its LMCache server dies](lmcache-lost-pages.md)
+- [An LMCache engine with `kv_producer` loads](lmcache-producer-loads.md)
+- [An abort directly before an engine's stop left chunks locked](lmcache-release-at-shutdown.md)
+- [Equal request ids store state under another prompt's keys](lmcache-request-ids.md)
+- [One LMCache test could make all later ones time out](lmcache-tests-deadlock-zeromq.md)
+- [LMCache publishes the chunks of a failed inline store](lmcache-unwritten-chunks.md)
+- [An engine's death left a wrong chunk in LMCache's shared memory](lmcache-writer-death.md)
+- [A failed LMCache load zeroes another request's pages](lmcache-zeroed-shared-pages.md)
+- [The test of batched lookups overloaded its nodes](lookup-test-overloads-nodes.md)
+- [The manual overstated the refusal of state from a running purge](manual-on-running-purges.md)
+- [A restore into 2 million segments was late](many-segments-late-restore.md)
+- [A call on a stale ring reports moved blocks as `not_found`](miss-on-stale-ring.md)
+- [Readers do not ask a node that drains over a slow link](misses-during-slow-drain.md)
+- [FP8 layers beside 16-bit layers stored wrong state](mixed-kv-dtypes.md)
+- [Hits after a purge while the member timeout changes](mixed-member-timeouts.md)
+- [A node committed moved blocks after its wall clock had ended its lease](move-after-wall-clock-limit.md)
+- [A block moved after the end of its sender's lease](move-checker-ignores-drift.md)
+- [A block that moved between its probe and its get was `not_found`](moved-between-probe-and-get.md)
+- [Resizes lose blocks after a change of the run length](moves-after-run-length-change.md)
+- [A drain lost its blocks beside stalled writes](moves-beside-unfinished-writes.md)
+- [Moves made blocks expire early](moves-inflate-ages.md)
+- [`MultiConnector` ends the server, or fails requests](multi-connector.md)
+- [A client that started after a join misses blocks that wait for their copy](new-client-misses-deferred-copies.md)
+- [A node without a lease had no substitute](no-substitute-without-lease.md)
+- [`test_node_failure_during_load_is_recomputed` fails on a real engine](node-failure-test.md)
+- [A node without a ring kept other nodes' breakers open](node-without-ring.md)
+- [One request's overflow stores NaN under a shared prefix](non-finite-state.md)
+- [Blocks on substitutes were `not_found` after an outage of the store](not-found-after-lease-gap.md)
+- [A note beside a passphrase was a secret](note-beside-passphrase.md)
+- [`max_offload_tokens` ends an engine with Mamba layers](offload-limit.md)
+- [A node that could not connect to the members reported ready](one-way-tls-mismatch.md)
+- [Online quantization escaped the float16 rule](online-quantization-float16.md)
+- [OpenMP ran fewer threads than the identity named](openmp-team-size.md)
+- [An outage of etcd directly after a join](outage-after-join.md)
+- [An overload of 5 s stopped all hits](overload-collapse.md)
+- [A node's own age report expired a put in progress](own-report-expires-put.md)
+- [A delayed probe expires a block that was stored again](probe-expires-rewritten-block.md)
+- [A proxy that checks `/health` closed the standby connections](proxy-health-check.md)
+- [A purge counted moved blocks twice](purge-counts-copies.md)
+- [A purge counts a block on its owner and on its substitute](purge-counts-substitute-after-drain.md)
+- [Restarted nodes refused current state for a former member's purge delay](purge-delay-never-expires.md)
+- [A running purge delayed a node's exit](purge-delays-stop.md)
+- [A purge failed during a rolling upgrade](purge-fails-in-upgrade.md)
+- [A purge succeeded on the ring of one misconfigured seed](purge-on-second-ring.md)
+- [A repeated flag narrowed a purge](purge-repeated-flag.md)
+- [A purge ran twice, or printed that no block matched](purge-runs-twice.md)
+- [A large purge stopped the node](purge-stalls-node.md)
+- [Purged bytes stayed on a node that was cut off from the store](purged-bytes-on-fenced-node.md)
+- [An engine stores purged state again](purged-state-in-engines.md)
+- [A node that was rolled back to 0.2.0 took purged state](purged-state-on-rolled-back-node.md)
+- [Concurrent purges failed behind heartbeats](purges-starved.md)
+- [Small faults of the Python API](python-api-edges.md)
+- [Two scans in the client were quadratic](quadratic-client-scans.md)
+- [Quantized activations hide NaN from the check of each store](quantized-activations-hide-nan.md)
+- [A start's read lease refuses a nonblocking writer](read-lease-refuses-writer.md)
+- [Joiners of a large scale-up were ready without their blocks](ready-before-fill.md)
+- [Slow recovery when many nodes resume with full CPUs](recovery-with-full-cpus.md)
+- [A renamed file was refused, and a recreated one trusted](recreated-files.md)
+- [A forked child and a pickle resolved relative paths again](relative-paths.md)
+- [A remount stopped an engine's start](remount-stops-start.md)
+- [A replaced etcd member had no standby connection](replaced-etcd-member.md)
+- [A request reads the state of a replaced LoRA adapter](replaced-lora-adapter.md)
+- [A replaced model version kept its successor out](replaced-version-kept.md)
+- [Copies of background stores stayed resident](resident-background-copies.md)
+- [A rolling restart beside expired certificates loses blocks](restart-beside-expired-certificates.md)
+- [No node served after a restore from before a rotation](restore-before-rotation.md)
+- [Hits after a purge, from a node with a longer member timeout that joined after a snapshot](restore-with-mixed-timeouts.md)
+- [The host cache's test of a resumed writer failed now and then](resumed-writer-test.md)
+- [NaN in a reused page enters another request's state](reused-page-nan.md)
+- [A rolling restart fired the ring alert](ring-alert.md)
+- [In a ring of two, a node without outbound connections makes the other leave](ring-of-two-without-outbound-connections.md)
+- [Clusters with different secrets formed one ring](ring-with-two-secrets.md)
+- [A ring's buffer was written after `close()`](ring-write-after-close.md)
+- [A change of the run length started new maximum ages](run-length-change-reset-ages.md)
+- [A reader on the node's host waited for its tenant's share of the link](same-host-reader.md)
+- [A miss inside a run hid a node's failure](scan-hides-failures.md)
+- [A connection to a second etcd counted as proof against a restore](second-etcd-as-proof.md)
+- [A model version in use was evicted as abandoned](second-version-evicted.md)
+- [`status` found no member in a serving cluster](seed-name-without-ring.md)
+- [A separate quantization file was not bound to vLLM's identity](separate-quantization-file.md)
+- [SGLang exports no client metrics](sglang-client-metrics.md)
+- [An empty `lora_id` gets the page keys of a LoRA adapter](sglang-empty-lora-id.md)
+- [A streaming session ends an SGLang server](sglang-streaming-session.md)
+- [An added attribute shadowed a parameter unnoticed](shadowed-parameter.md)
+- [The unit kept a removed secret, and the samples showed tenant names](shipped-deployment.md)
+- [A start that waited for a file's writer ignored SIGTERM](signal-during-wait-for-writer.md)
+- [A silent connection was never replaced](silent-connection.md)
+- [A queue on a client's link looked like an overload](slow-client-link-as-overload.md)
+- [A slow disk on etcd's leader fenced every node](slow-etcd-leader.md)
+- [One late node delayed every store by 400 ms](slow-peer-delays-stores.md)
+- [A joiner expired young blocks because of a retained age report](stale-report-on-joiner.md)
+- [A new client took a stale ring from a seed without a lease](stale-ring-from-seed.md)
+- [Three gaps in the standby connections to etcd](standby-connections-behind-proxy.md)
+- [A partition during a check of the standby connections cost healthy nodes their blocks](standby-connections-in-backoff.md)
+- [State from a resize was refused after an earlier purge](state-after-many-ring-changes.md)
+- [Nodes of the previous release accepted state from during a purge](state-during-purge-on-old-nodes.md)
+- [State from a node on promises outlived a purge](state-during-purge-on-promises.md)
+- [State that was loaded during a purge was stored again](state-loaded-during-purge.md)
+- [State from after a complete purge was refused](state-refused-after-complete-purge.md)
+- [A stop of all members just after a joiner's start moved no block](stop-before-registration.md)
+- [A stopped reader keeps evicted blocks allocated](stopped-reader-pages.md)
+- [A streamed block outlived its maximum age](stream-max-age.md)
+- [No fallback to a distant substitute after an outage of the store](substitute-beyond-fallback.md)
+- [One tenant took all reservations](tenant-reservations.md)
+- [A tenant's sent bytes stayed zero](tenant-sent-bytes.md)
+- [A test missed its proxy's event](test-missed-a-proxy-event.md)
+- [Five tests failed on a busy machine](tests-on-busy-machines.md)
+- [Python tests raced with SIGSTOP](tests-race-with-sigstop.md)
+- [Handles and rings kept a closed client's threads](threads-after-close.md)
+- [With TLS, a killed node was reported as `tls_failed`](tls-failed-after-kill.md)
+- [A node with other TLS settings was ready](tls-mismatch-reports-ready.md)
+- [A function attribute carried state outside the identity](transformers-callable-state.md)
+- [A change that another thread reverted during a prefill caused wrong hits](transformers-concurrent-change.md)
+- [A decorated patch keeps a transformers model's identity](transformers-decorated-patch.md)
+- [transformers models that compute differently share an identity](transformers-hidden-weights.md)
+- [A changed transformers model keeps its identity](transformers-identity.md)
+- [A NumPy attribute was outside the identity](transformers-numpy-attribute.md)
+- [Code that is replaced in place keeps a transformers model's identity](transformers-replaced-code.md)
+- [`save_pretrained` disabled a `PrefixCache`](transformers-saved-model.md)
+- [A hit's logits depended on the writer's thread count](transformers-thread-count.md)
+- [The scenario `trickle` sometimes had no block on its node](trickle-without-a-block.md)
+- [A write outside the sample keeps the identity](uncounted-weight-writes.md)
+- [A full link was shared by connection](unequal-link-share.md)
+- [Unfinished writes fill a tenant's quota](unfinished-writes-fill-quota.md)
+- [Blocks missed while their owner could not pull them](unpulled-blocks-miss.md)
+- [An unreachable node was ready and lost its share](unreachable-joiner.md)
+- [A vanished client kept its connection for 15 minutes](vanished-client.md)
+- [An idle node rejected all requests under a shifted wall clock](wall-clock-offset.md)
+- [A client that started during the drain of the largest node missed its blocks](weighted-drain-new-client.md)
+- [vLLM 0.33 does not start with the direct connector](window-hook-old-release.md)
+- [A request waits one timeout for each stored window](window-load-timeouts.md)
+- [A stored window lacks its first page](window-page-not-stored.md)
+- [Incoming writes made a node refuse reads](writes-throttle-reads.md)
+- [A breaker closed on a slow link, because its client had nothing to compare it with](breaker-closes-without-a-baseline.md)
+- [Link trials cost a very slow node its epoch](trials-delay-heartbeats.md)
+- [A huge page let the host cache exceed its size](host-cache-huge-page-size.md)
+- [A new staged transfer stalled all running ones](staged-transfers-stall.md)
