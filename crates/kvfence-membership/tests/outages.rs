@@ -194,11 +194,8 @@ async fn assert_only_a_lost_reply_fails(url: &str, proxy: &Proxy) {
     let (request_timeout, transaction) = (Duration::from_secs(1), Transaction::default());
     let mut store = create_store_client_with_timeout(url, &[], ClientSecurity::default(), request_timeout);
     store.execute(&transaction).await.unwrap();
-    proxy.set_holding(true);
-    let (result, ()) = tokio::join!(store.execute(&transaction), async {
-        sleep(3 * request_timeout).await;
-        proxy.set_holding(false);
-    });
+    let ((), result) =
+        tokio::join!(biased; proxy.fill_queue(3 * request_timeout), store.execute(&transaction));
     result.unwrap();
     proxy.silence_connections();
     let error = store.execute(&transaction).await.unwrap_err();

@@ -16,7 +16,7 @@ struct Faults {
     silence_count: u32,
     /// Whether all connections are closed, also new ones.
     is_closing: bool,
-    /// Whether all connections, also new ones, hold their bytes, as a deep queue does.
+    /// Whether all connections, also new ones, hold their bytes.
     is_holding: bool,
     /// The time between the accept of a connection and its first forwarded byte.
     setup_delay: Duration,
@@ -52,8 +52,12 @@ impl Proxy {
         self.faults.send_modify(|faults| faults.setup_delay = delay);
     }
 
-    pub fn set_holding(&self, is_holding: bool) {
-        self.faults.send_modify(|faults| faults.is_holding = is_holding);
+    /// Holds all bytes for `depth`, as a deep queue does. The queue delivers in order, so a connection that is
+    /// opened meanwhile waits for `depth` too, and cannot pass the bytes that were held before it.
+    pub async fn fill_queue(&self, depth: Duration) {
+        self.faults.send_modify(|faults| (faults.is_holding, faults.setup_delay) = (true, depth));
+        sleep(depth).await;
+        self.faults.send_modify(|faults| (faults.is_holding, faults.setup_delay) = (false, Duration::ZERO));
     }
 
     pub async fn close_connections_for(&self, duration: Duration) {
