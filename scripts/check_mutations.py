@@ -401,8 +401,8 @@ def build_copy(directory: Path) -> dict[str, str]:
     return {item["target"]["name"]: item["executable"] for item in messages if item.get("executable")}
 
 
-def is_violation_found(executables: dict[str, str], protections: str, check: Scenario | Test) -> bool:
-    """Run `check` with the comma-separated `protections` disabled."""
+def find_violation(executables: dict[str, str], protections: str, check: Scenario | Test) -> str | None:
+    """Run `check` with the comma-separated `protections` disabled, and describe the violation, if any."""
     if isinstance(check, Scenario):
         command = [executables["kvfence-bench"], "faults", "--short", "--json", "--scenario", check.name]
         command += check.flags
@@ -416,23 +416,26 @@ def is_violation_found(executables: dict[str, str], protections: str, check: Sce
         command, env=environment, capture_output=True, text=True, timeout=CHECK_TIMEOUT_SECONDS
     )
     if isinstance(check, Scenario):
-        return check.invariant in json.loads(result.stdout)["report"]["violations"]
-    return "test result: FAILED" in result.stdout
+        violations = json.loads(result.stdout)["report"]["violations"].get(check.invariant)
+        return violations and f"{violations['count']} violations, such as: {violations['examples'][0]}"
+    return result.stdout if "test result: FAILED" in result.stdout else None
 
 
-def count_failures(
+def list_failures(
     executables: dict[str, str], runs: Sequence[tuple[str, Scenario | Test]], job_count: int
-) -> int:
-    """Print the result of each of `runs`, and count the missed mutations and the failed controls."""
-    failure_count = 0
+) -> list[str]:
+    """Print the result of each of `runs`, and describe the missed mutations and the failed controls."""
+    failures = []
     with ThreadPoolExecutor(job_count) as executor:
-        results = executor.map(lambda run: is_violation_found(executables, *run), runs)
-        for (protections, check), is_found in zip(runs, results, strict=True):
-            is_expected = (protections, check) in MUTATIONS
+        results = executor.map(lambda run: find_violation(executables, *run), runs)
+        for (protections, check), violation in zip(runs, results, strict=True):
+            is_found, is_expected = violation is not None, (protections, check) in MUTATIONS
             labels = ("MISSED", "caught") if is_expected else ("passed", "FAILED")
-            print(f"{labels[is_found]}  {protections or '(control)':34} {check}", flush=True)
-            failure_count += is_found != is_expected
-    return failure_count
+            line = f"{labels[is_found]}  {protections or '(control)':34} {check}"
+            print(line, flush=True)
+            if is_found != is_expected:
+                failures.append(f"{line}: {violation or 'no violation'}")
+    return failures
 
 
 def main(arguments: Sequence[str]) -> int:
@@ -457,9 +460,10 @@ def main(arguments: Sequence[str]) -> int:
     runs = [*mutations, *controls]
     # I4 excuses the time that a process has no core, so other jobs can hide a late call.
     timed_runs = [run for run in runs if isinstance(run[1], Scenario) and run[1].invariant == "I4"]
-    failure_count = count_failures(executables, [run for run in runs if run not in timed_runs], options.jobs)
-    failure_count += count_failures(executables, timed_runs, job_count=1)
-    return int(failure_count > 0)
+    failures = list_failures(executables, [run for run in runs if run not in timed_runs], options.jobs)
+    failures += list_failures(executables, timed_runs, job_count=1)
+    print(f"{len(failures)} of {len(runs)} runs had an unexpected result", *failures, sep="\n")
+    return int(bool(failures))
 
 
 if __name__ == "__main__":

@@ -74,12 +74,39 @@ fn put_on_each_node(harness: &mut Harness, workload: &Workload, ring: Option<&Ri
     })
 }
 
+/// Starts two writers that store the same prompts 1.5 s apart, and returns those prompts.
+///
+/// The later prompts of a group split their run. The second writer stores one of them just after the group's first
+/// prompt has expired, so without a split, beside its older copy. Each model gives one such put for each group.
+fn start_duplicating_writers(harness: &mut Harness, base: &Workload) -> Result<Workload> {
+    let derive_model =
+        |index| base.models[0].derive_variant(|model| model.fields.model_version = format!("split-{index}"));
+    let workload = Workload {
+        models: (0..6).map(derive_model).collect(),
+        prompt_count: 10,
+        prompts_per_second: 2,
+        min_blocks: 3,
+        max_blocks: 3,
+        write_ahead: Some(MAX_AGE / 2),
+        ..base.clone()
+    };
+    let mut spec = LoadSpec { thread_count: 2, workload: workload.clone(), ..harness.create_load_spec() };
+    harness.start_load("first-writer", &spec)?;
+    spec.workload.write_ahead = Some(millis(0));
+    harness.start_load("second-writer", &spec)?;
+    Ok(workload)
+}
+
 /// Besides the load's own puts after splits, joins and restarts, the auditor puts random prompts on every target.
 pub fn put_duplicates(harness: &mut Harness) -> Result<()> {
     harness.history.append(&Record::MinDuplicateCount(100));
     start_tenants(harness)?;
     let workload = create_spec(harness, &[EXPIRING_TENANT]).workload;
-    let put_duplicate = |harness: &mut Harness| put_on_each_node(harness, &workload, None);
+    let split_workload = start_duplicating_writers(harness, &workload)?;
+    let put_duplicate = |harness: &mut Harness| {
+        put_on_each_node(harness, &workload, None)?;
+        harness.audit_copies(&split_workload)
+    };
     audit_for(harness, &workload, MAX_AGE * harness.select_form(1, 4), put_duplicate)?;
     harness.add_note("add two nodes");
     harness.testbed.add_nodes(2)?;
