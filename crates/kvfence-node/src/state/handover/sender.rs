@@ -284,10 +284,10 @@ impl Sender {
                 }
             };
             counter.inc();
-            store.set_receipt(
-                handle,
-                Some(CopyReceipt { receiver: receiver.incarnation, targets_version, is_redundant }),
-            );
+            let receipt = CopyReceipt { receiver: receiver.incarnation, targets_version, is_redundant };
+            // Clients may keep avoiding a first target that takes copies, so only a ring change makes a copy unused.
+            let is_spared = !entry.is_required && !matches!(decision, Decision::Purged);
+            store.replace_receipt(handle, Some(receipt), is_spared);
             self.required.remove(entry);
         }
     }

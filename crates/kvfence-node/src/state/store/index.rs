@@ -310,6 +310,13 @@ impl Index {
         }
     }
 
+    /// Keeps the block with `id` from being evicted first, until its receipt is set again.
+    pub(super) fn spare_copy(&mut self, id: BlockId) {
+        if let Some(block) = self.blocks.get_value(id) {
+            self.receipts.spare_copy(block.partition.version.tenant, id);
+        }
+    }
+
     /// Makes the block with `id` a replica, if it is in memory.
     pub(super) fn keep_replica(&mut self, id: BlockId, receipt: CopyReceipt) {
         let Some(block) = self.blocks.get_value(id) else { return };

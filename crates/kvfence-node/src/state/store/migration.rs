@@ -224,12 +224,20 @@ impl BlockStore {
     /// Replaces the copy's receipt. A receipt from other targets than the store's has no effect, because this node may
     /// have become the copy's first target.
     pub(crate) fn set_receipt(&self, handle: BlockHandle, receipt: Option<CopyReceipt>) {
+        self.replace_receipt(handle, receipt, false);
+    }
+
+    /// Like [`Self::set_receipt`]. With `is_spared`, the copy is not evicted first, but by the policy.
+    pub(crate) fn replace_receipt(&self, handle: BlockHandle, receipt: Option<CopyReceipt>, is_spared: bool) {
         let mut state = self.state.lock();
         let targets_version = state.ring_view.targets_version();
         if state.find_copy(handle).is_some() {
             state
                 .index
                 .set_receipt(handle.id, receipt.filter(|receipt| receipt.targets_version == targets_version));
+            if is_spared {
+                state.index.spare_copy(handle.id);
+            }
         }
     }
 

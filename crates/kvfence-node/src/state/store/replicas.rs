@@ -1,8 +1,8 @@
 //! Second copies of hot runs, which let a reader choose the shorter of two queues. `journal/hot-runs.md` has the reasons.
 //!
 //! A replica is an ordinary moved copy on the last target of its placement, with a receipt from the first one. So it is
-//! where readers look, and has the age, the purges and the lease of any move. It differs from a substitute's copy only in
-//! that it is not evicted first, as long as it is among the most popular ones within a fixed share of the memory.
+//! where readers look, and has the age, the purges and the lease of any move. It is evicted first, unless it is among
+//! the most popular ones within a fixed share of the memory.
 
 use std::sync::Arc;
 

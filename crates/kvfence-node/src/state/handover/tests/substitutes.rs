@@ -66,26 +66,39 @@ fn queue_of_a_silent_target_is_bounded_by_the_number_of_blocks() {
     }
 }
 
+/// Fills the sender's memory, and lets a second node take copies of 12 of its blocks. With `is_join`, that node joins
+/// after their store. Returns how many of the 12 the sender still has after it has evicted 12 blocks.
+fn count_kept_copies(is_join: bool, is_receiver_lost: bool) -> usize {
+    let final_cluster = Cluster::new(2);
+    let (owned, foreign): (Vec<_>, Vec<_>) =
+        (0..2000).partition(|&number| final_cluster.list_targets(number)[0] == SENDER);
+    let mut cluster = Cluster::new(0);
+    cluster.memory_bytes = 2 * MIB;
+    for _ in 0..if is_join { 1 } else { 2 } {
+        cluster.add_node();
+    }
+    cluster.run_for(SECOND);
+    owned[..500].iter().chain(&foreign[..12]).for_each(|&number| cluster.put_block(SENDER, number));
+    let receiver = if is_join { cluster.add_node() } else { 1 };
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.count_blocks(receiver), 12);
+    if is_receiver_lost {
+        cluster.remove_node(receiver);
+        cluster.run_for(SECOND);
+    }
+    owned[500..512].iter().for_each(|&number| cluster.put_block(SENDER, number));
+    assert_eq!(cluster.count_blocks(SENDER), 512);
+    foreign[..12].iter().filter(|&&number| cluster.has_block(SENDER, number)).count()
+}
+
+#[test]
+fn copies_that_a_writer_stored_on_a_substitute_are_not_evicted_first() {
+    assert_eq!(count_kept_copies(false, false), 12);
+}
+
 #[test]
 fn copies_of_a_lost_members_blocks_are_no_longer_evicted_first() {
-    for is_lost in [false, true] {
-        let mut cluster = Cluster::new(1);
-        cluster.memory_bytes = 2 * MIB;
-        let substitute = cluster.add_node();
-        cluster.run_for(SECOND);
-        let (foreign, owned): (Vec<_>, Vec<_>) =
-            (0..2000).partition(|&number| cluster.list_targets(number)[0] == 0);
-        owned[..500].iter().chain(&foreign[..12]).for_each(|&number| cluster.put_block(substitute, number));
-        cluster.run_for(SECOND);
-        if is_lost {
-            cluster.remove_node(0);
-            cluster.run_for(SECOND);
-        }
-        owned[500..512].iter().for_each(|&number| cluster.put_block(substitute, number));
-        let kept_count =
-            foreign[..12].iter().filter(|&&number| cluster.has_block(substitute, number)).count();
-        assert_eq!(kept_count, if is_lost { 12 } else { 0 });
-    }
+    assert_eq!([false, true].map(|is_receiver_lost| count_kept_copies(true, is_receiver_lost)), [0, 12]);
 }
 
 #[test]
