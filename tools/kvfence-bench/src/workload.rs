@@ -24,7 +24,7 @@ pub struct WorkloadOptions {
     /// JSON Lines trace to read
     #[arg(long, value_name = "FILE", required_unless_present = "workload", conflicts_with_all = [
         "workload", "scale", "clients", "prompts", "rate", "unique_fraction", "zipf_exponent",
-        "shared_leading_blocks", "single_use_rate",
+        "shared_leading_blocks", "single_use_rate", "tenants",
     ])]
     pub trace: Option<PathBuf>,
     /// Format of the trace: kvfence or mooncake
@@ -54,6 +54,9 @@ pub struct WorkloadOptions {
     /// For agents: further blocks per second, before --speed, from tenants that never reuse one
     #[arg(long, value_name = "N")]
     pub single_use_rate: Option<f64>,
+    /// For agents: the number of tenants, half with agents and half with chat [default: 8]
+    #[arg(long, value_name = "N")]
+    pub tenants: Option<usize>,
     /// Share of the requested blocks that are in unique tails [default: 4/30]
     #[arg(long, value_name = "F")]
     pub unique_fraction: Option<f64>,
@@ -101,6 +104,7 @@ impl WorkloadOptions {
         Some(Agents {
             client_count: self.clients.unwrap_or(scaled.client_count),
             lookups_per_second: self.rate.unwrap_or(scaled.lookups_per_second),
+            tenant_count: self.tenants.unwrap_or(scaled.tenant_count),
             single_use_blocks_per_second: self.single_use_rate.unwrap_or(0.0),
             speed: self.speed,
             deadline: self.deadline.unwrap_or(scaled.deadline),
@@ -113,7 +117,11 @@ impl WorkloadOptions {
         let flags = match self.workload {
             None => vec![],
             Some(WorkloadName::Tellwick) => {
-                vec![("speed", self.speed != 1.0), ("single-use-rate", self.single_use_rate.is_some())]
+                vec![
+                    ("speed", self.speed != 1.0),
+                    ("single-use-rate", self.single_use_rate.is_some()),
+                    ("tenants", self.tenants.is_some()),
+                ]
             }
             Some(WorkloadName::Agents) => vec![
                 ("prompts", self.prompts.is_some()),

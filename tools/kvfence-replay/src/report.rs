@@ -40,6 +40,9 @@ pub struct Report {
     pub host_cache_share: f64,
     /// From the scheduled arrival to the restore's return.
     pub restore_ms: Percentiles,
+    /// The share of the restores that took longer than 50 ms plus 1 ms for each block of their prefix.
+    #[serde(default)]
+    pub slow_restore_rate: f64,
     /// From the scheduled arrival until all blocks are restored or computed.
     #[serde(default)]
     pub ready_ms: Percentiles,
@@ -126,6 +129,11 @@ impl Counts {
         divide(self.cached_blocks as f64, self.prefix_blocks as f64)
     }
 
+    /// See [`Report::slow_restore_rate`].
+    pub fn compute_slow_restore_rate(&self) -> f64 {
+        divide(self.slow_restores as f64, self.requests as f64)
+    }
+
     /// Returns accepted blocks over offered blocks, or 1 if none was offered.
     pub fn compute_write_success_rate(&self) -> f64 {
         1.0 - divide((self.offered_blocks - self.accepted_blocks) as f64, self.offered_blocks as f64)
@@ -167,6 +175,7 @@ impl Statistics {
             restore_ms: counts.restore_latency.compute_percentiles(),
             ready_ms: counts.ready_latency.compute_percentiles(),
             compute_seconds: counts.compute_time.as_secs_f64(),
+            slow_restore_rate: counts.compute_slow_restore_rate(),
             store_ms: self.store_duration.compute_percentiles(),
             dispatch_delay_ms: self.dispatch_delay.compute_percentiles(),
             buffer_wait_ms: self.buffer_wait.compute_percentiles(),

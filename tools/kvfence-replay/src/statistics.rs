@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::backend::BlockResult;
 use crate::histogram::LatencyHistogram;
 
+/// A restore is slow if it takes longer than this plus [`LATENCY_BOUND_PER_BLOCK`] for each block of its prefix.
+const BASE_LATENCY_BOUND: Duration = Duration::from_millis(50);
+const LATENCY_BOUND_PER_BLOCK: Duration = Duration::from_millis(1);
+
 /// Block counts by status and then by reason.
 pub(crate) type StatusCounts = BTreeMap<String, BTreeMap<String, u64>>;
 
@@ -50,6 +54,9 @@ pub struct Counts {
     /// Restores whose prefix ended for another reason than an absent block.
     #[serde(default)]
     pub truncated_restores: u64,
+    /// Restores that took longer than 50 ms plus 1 ms for each block of their prefix.
+    #[serde(default)]
+    pub slow_restores: u64,
     /// Blocks that stores offered.
     pub offered_blocks: u64,
     /// Offered blocks that were `committed`, `already_present` or `in_progress`.
@@ -84,6 +91,9 @@ impl Counts {
         }
         if let Some(latency) = record.restore_latency {
             self.restore_latency.record(latency);
+            self.slow_restores += u64::from(
+                latency > BASE_LATENCY_BOUND + LATENCY_BOUND_PER_BLOCK * record.prefix_blocks as u32,
+            );
             self.ready_latency.record(latency + record.compute_time);
         }
         self.compute_time += record.compute_time;
@@ -94,6 +104,7 @@ impl Counts {
         self.requests += other.requests;
         self.cached_blocks += other.cached_blocks;
         self.truncated_restores += other.truncated_restores;
+        self.slow_restores += other.slow_restores;
         self.requested_blocks += other.requested_blocks;
         self.prefix_blocks += other.prefix_blocks;
         self.first_seen_blocks += other.first_seen_blocks;
@@ -221,4 +232,25 @@ impl Statistics {
 
 fn add_status(counts: &mut StatusCounts, status: &str, reason: &str, count: u64) {
     *counts.entry(status.to_owned()).or_default().entry(reason.to_owned()).or_default() += count;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_blocks_of_the_prefix_extend_the_latency_bound() {
+        let mut total = Counts::default();
+        for (prefix_blocks, milliseconds) in [(0, 50), (0, 51), (100, 150), (100, 151), (500, 549)] {
+            let mut counts = Counts::default();
+            counts.add_record(&RequestRecord {
+                restore_latency: Some(Duration::from_millis(milliseconds)),
+                restore_blocks: vec![BlockResult::NOT_FOUND; 500],
+                prefix_blocks,
+                ..RequestRecord::default()
+            });
+            total.merge(&counts);
+        }
+        assert_eq!((total.slow_restores, total.compute_slow_restore_rate()), (2, 0.4));
+    }
 }

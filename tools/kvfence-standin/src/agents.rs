@@ -17,7 +17,7 @@ use crate::state::{StandinIdentity, mix_word};
 use crate::tellwick::{Tellwick, WorkloadError, check_parameters, select_value};
 
 const AGENT_LOOKUP_SHARE: f64 = 0.73;
-const TENANTS_PER_KIND: u64 = 4;
+const DEFAULT_TENANT_COUNT: usize = 8;
 /// The sessions that are open at the start are generated first, in a time that grows with the rate.
 const MAX_LOOKUPS_PER_SECOND: f64 = 300_000.0;
 const HOUR: Duration = Duration::from_secs(3600);
@@ -104,6 +104,8 @@ impl SessionKind {
 pub struct Agents {
     /// Client instances. Each request picks one uniformly.
     pub client_count: usize,
+    /// Tenants, of which half have agents and the rest chat. Each session picks one of its kind uniformly.
+    pub tenant_count: usize,
     /// Requested blocks per second, before `speed`: 73% from agents, and the rest from chat.
     pub lookups_per_second: f64,
     /// Further blocks per second, before `speed`, from tenants that never reuse one.
@@ -122,6 +124,7 @@ impl Agents {
         let Tellwick { client_count, lookups_per_second, deadline, .. } = Tellwick::new(scale, seed);
         Self {
             client_count,
+            tenant_count: DEFAULT_TENANT_COUNT,
             lookups_per_second,
             single_use_blocks_per_second: 0.0,
             speed: 1.0,
@@ -180,6 +183,7 @@ impl Generator {
                 0.0..=MAX_LOOKUPS_PER_SECOND,
             ),
             ("the client count", workload.client_count as f64, 1.0..=1e6),
+            ("the tenant count", workload.tenant_count as f64, 2.0..=1e5),
             ("the speed", workload.speed, 0.001..=1e9),
         ])?;
         let rates = [
@@ -187,12 +191,14 @@ impl Generator {
             lookups_per_second * (1.0 - AGENT_LOOKUP_SHARE),
             single_use_blocks_per_second,
         ];
-        let create_identities = |kind: SessionKind| {
+        let half_count = workload.tenant_count / 2;
+        let tenant_counts = [half_count, workload.tenant_count - half_count, half_count];
+        let create_identities = |kind_index: usize| {
             let create_identity = |index| StandinIdentity {
-                tenant: format!("{}-{index}", kind.name),
+                tenant: format!("{}-{index}", KINDS[kind_index].name),
                 ..StandinIdentity::default()
             };
-            (0..TENANTS_PER_KIND).map(create_identity).map(Arc::new).collect()
+            (0..tenant_counts[kind_index]).map(create_identity).map(Arc::new).collect()
         };
         let mut generator = Self {
             workload: workload.clone(),
@@ -200,7 +206,7 @@ impl Generator {
             sessions_per_second: std::array::from_fn(|index| {
                 rates[index] / KINDS[index].compute_mean_lookups()
             }),
-            identities: KINDS.map(create_identities),
+            identities: std::array::from_fn(create_identities),
             sessions: BTreeMap::new(),
         };
         KINDS
@@ -238,7 +244,7 @@ impl Generator {
     }
 
     fn create_request(&mut self, session: &Session) -> Request {
-        let kind = &KINDS[session.kind_index];
+        let (kind, identities) = (&KINDS[session.kind_index], &self.identities[session.kind_index]);
         let create_segment = |turn_index: usize| {
             let id = mix_word(mix_word(session.id.wrapping_add(turn_index as u64))) >> 1;
             let token_range = if turn_index == 0 { &kind.first_turn_tokens } else { &kind.later_turn_tokens };
@@ -247,7 +253,7 @@ impl Generator {
         Request {
             arrival: session.last_turn_at.saturating_sub(START).div_f64(self.workload.speed),
             client: self.random.random_range(0..self.workload.client_count as u64),
-            identity: self.identities[session.kind_index][(session.id % TENANTS_PER_KIND) as usize].clone(),
+            identity: identities[(session.id % identities.len() as u64) as usize].clone(),
             segments: (0..session.turn_count).map(create_segment).collect(),
             deadline: self.workload.deadline,
             cancel_after: None,

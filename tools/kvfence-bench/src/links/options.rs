@@ -17,7 +17,6 @@ use crate::replay::parse_short_duration;
 const REFERENCE_NODE_COUNT: f64 = 48.0;
 const REFERENCE_HOST_COUNT: f64 = 100.0;
 const FULL_THREAD_COUNT: u64 = 8;
-const FULL_BLOCK_BYTES: u64 = 2 << 20;
 
 /// A cache under test.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
@@ -72,7 +71,7 @@ pub struct LinksOptions {
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', default_value = "memcached,kvfence")]
     pub(super) systems: Vec<System>,
     /// tellwick, shared-N, zipf-F, system-prompts, tree, private-caches, engine-cache, flash-crowd,
-    /// conversations, sticky-conversations, sticky-engine-cache, shifting-popularity, empty-caches or trace
+    /// conversations, sticky-conversations, sticky-engine-cache, shifting-popularity, empty-caches, agents or trace
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', default_value = "tellwick")]
     #[arg(default_value_if("trace", clap::builder::ArgPredicate::IsPresent, "trace"))]
     pub(super) workload: Vec<Workload>,
@@ -89,6 +88,9 @@ pub struct LinksOptions {
     /// Shared prompts or open conversations [default: 2,000 for 48 nodes]
     #[arg(long, value_name = "N")]
     pub(super) prompts: Option<usize>,
+    /// Tenants of the workload `agents`
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    pub(super) tenants: usize,
     /// Selects the prompts, the arrivals and the node names of the first repeat [default: random]
     #[arg(long, value_name = "N", default_value_t = rand::random::<u16>().into(), hide_default_value = true)]
     pub(super) seed: u32,
@@ -102,7 +104,7 @@ pub struct LinksOptions {
     #[arg(long, value_name = "FILE")]
     pub(super) plot: Option<PathBuf>,
 
-    /// Multiples of the peak (30,000 lookups/s for 48 nodes) that are always measured
+    /// Multiples of the peak (30,000 lookups/s for 48 nodes; 60,000 with agents) that are always measured
     #[arg(long, value_name = "F,...", value_delimiter = ',', num_args = 0.., value_parser = parse_factor)]
     #[arg(default_value = "1,1.5", help_heading = "Measurements")]
     pub(super) loads: Vec<f64>,
@@ -159,9 +161,12 @@ pub struct LinksOptions {
     #[arg(long, value_name = "FILE", requires = "timeline", help_heading = "Measurements")]
     pub(super) timeline_plot: Option<PathBuf>,
 
-    /// Divides the block size (2MiB), the link rates, the socket buffers and all memory
-    #[arg(long, value_name = "N", default_value_t = 64, value_parser = clap::value_parser!(u64).range(1..=512), help_heading = "Deployment")]
+    /// Divides the block size, the link rates, the socket buffers, the disks and all memory
+    #[arg(long, value_name = "N", default_value_t = 64, value_parser = clap::value_parser!(u64).range(1..=1024), help_heading = "Deployment")]
     pub(super) divisor: u64,
+    /// Size of a block
+    #[arg(long, value_name = "SIZE", default_value = "2MiB", help_heading = "Deployment")]
+    block_bytes: ByteSize,
     /// Cache nodes
     #[arg(long, value_name = "N", default_value_t = 48, value_parser = clap::value_parser!(u16).range(1..=1000), help_heading = "Deployment")]
     nodes: u16,
@@ -189,6 +194,13 @@ pub struct LinksOptions {
     /// Block memory of a node
     #[arg(long, value_name = "SIZE", default_value = "16GiB", help_heading = "Deployment")]
     pub(super) node_memory: ByteSize,
+    /// Size of a node's files together, for the disk tier of kvfence [default: none]
+    #[arg(long, value_name = "SIZE", help_heading = "Deployment")]
+    pub(super) node_disk: Option<ByteSize>,
+    /// Existing directories; each gets one of every node's files
+    #[arg(long, value_name = "DIRECTORY,...", value_delimiter = ',', default_value = "/var/tmp")]
+    #[arg(requires = "node_disk", help_heading = "Deployment")]
+    pub(super) disk_directories: Vec<PathBuf>,
     /// Cache of each client host
     #[arg(long, value_name = "SIZE", default_value = "16GiB", help_heading = "Deployment")]
     pub(super) host_cache: ByteSize,
@@ -261,12 +273,12 @@ impl LinksOptions {
     }
 
     pub(super) fn get_block_bytes(&self) -> u64 {
-        FULL_BLOCK_BYTES / self.divisor
+        self.block_bytes.0 / self.divisor
     }
 
     /// Returns the number of blocks in the full-size memory `size`.
-    pub(super) fn count_blocks(size: ByteSize) -> usize {
-        (size.0 / FULL_BLOCK_BYTES) as usize
+    pub(super) fn count_blocks(&self, size: ByteSize) -> usize {
+        (size.0 / self.block_bytes.0) as usize
     }
 
     /// Converts a full-size link rate to the bytes per second of the testbed.
@@ -283,6 +295,11 @@ impl LinksOptions {
     pub(super) fn validate(&self) -> anyhow::Result<()> {
         let has_trace = self.workload.contains(&Workload::Trace);
         ensure!(has_trace == self.trace.is_some(), "the workload `trace` and --trace need each other");
+        ensure!(self.get_block_bytes() > 0, "--block-bytes must be at least --divisor bytes");
+        ensure!(
+            self.node_disk.is_none() || self.systems.iter().all(|system| system.is_kvfence()),
+            "--node-disk needs --systems kvfence or kvfence-uncached"
+        );
         let has_steps = !self.loads.is_empty() || !self.no_search;
         ensure!(
             has_steps || self.idle || self.timeline.is_some(),

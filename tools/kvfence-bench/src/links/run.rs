@@ -348,6 +348,7 @@ impl<'a> Run<'a> {
         let report = statistics.build_report();
         let step = Step {
             load,
+            has_long_prompts: self.result.workload == Workload::Agents,
             warm_seconds,
             figures: Figures::new(&statistics.measured, duration.as_secs_f64()),
             lru_hit_rate: demand.lru_prefix_blocks as f64 / demand.requested_blocks as f64,

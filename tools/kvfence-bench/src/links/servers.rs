@@ -94,6 +94,7 @@ pub struct Servers {
     /// The clients' credential for kvfence.
     pub token: String,
     _directory: TempDir,
+    _disk_directories: Vec<TempDir>,
 }
 
 fn create_store_command(options: &LinksOptions, program: &Path, directory: &Path) -> (Command, String) {
@@ -144,6 +145,13 @@ impl Servers {
         let addresses: Vec<String> =
             network.nodes.iter().map(|node| format!("{}:7401", node.get_address())).collect();
         let (memory_bytes, threads) = (options.node_memory.0 / options.divisor, options.count_threads());
+        let disk_directories = options.disk_directories.iter().filter(|_| options.node_disk.is_some());
+        let disk_directories: Vec<TempDir> = disk_directories
+            .map(TempDir::new_in)
+            .collect::<Result<_, _>>()
+            .context("cannot use --disk-directories")?;
+        let file_bytes =
+            options.node_disk.unwrap_or_default().0 / options.divisor / options.disk_directories.len() as u64;
         let nodes = map_in_parallel(
             network.nodes.iter().zip(&addresses).enumerate(),
             |(index, (machine, address))| {
@@ -161,6 +169,9 @@ impl Servers {
                     );
                     readiness = Readiness::Endpoint(admin_address);
                     command.args(flags.split(' ')).arg(&secret_path).args(&options.node_argument);
+                    command.args(disk_directories.iter().map(|directory| {
+                        format!("--disk={}/node{index}:{file_bytes}", directory.path().display())
+                    }));
                 } else {
                     // Slab classes and item headers waste up to a fifth of memcached's memory, and
                     // -L gives 1 MiB to each of its 40 classes.
@@ -182,7 +193,14 @@ impl Servers {
             },
         )?;
         let addresses = node_indexes.iter().map(|&index| addresses[index].clone()).collect();
-        let servers = Self { nodes, store, addresses, token, _directory: directory };
+        let servers = Self {
+            nodes,
+            store,
+            addresses,
+            token,
+            _directory: directory,
+            _disk_directories: disk_directories,
+        };
         if system.is_kvfence() {
             servers.wait_for_ring(&program, node_indexes[0])?;
         }

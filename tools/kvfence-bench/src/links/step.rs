@@ -30,6 +30,8 @@ pub struct Figures {
     pub prefix_hit_rate: f64,
     /// Restores that were not cut short by a timeout, a refusal or a failure, over all restores.
     pub complete_restore_rate: f64,
+    /// Restores that took longer than 50 ms plus 1 ms for each block of their prefix, over all restores.
+    pub slow_restore_rate: f64,
     pub write_success_rate: f64,
     pub host_cache_share: f64,
     /// Prefix blocks per second: the goodput.
@@ -45,6 +47,7 @@ impl Figures {
             compute_seconds: counts.compute_time.as_secs_f64(),
             prefix_hit_rate: counts.compute_prefix_hit_rate(),
             complete_restore_rate: 1.0 - counts.truncated_restores as f64 / counts.requests.max(1) as f64,
+            slow_restore_rate: counts.compute_slow_restore_rate(),
             write_success_rate: counts.compute_write_success_rate(),
             host_cache_share: counts.compute_host_cache_share(),
             hits_per_second: counts.prefix_blocks as f64 / seconds,
@@ -67,6 +70,8 @@ pub struct Utilization {
 pub struct Step {
     /// A multiple of the peak.
     pub load: f64,
+    /// Whether each restore has a latency bound by its length, in place of [`MAX_P99_MS`].
+    pub has_long_prompts: bool,
     /// The traffic that the host caches had seen before, as seconds at the peak.
     pub warm_seconds: f64,
     #[serde(flatten)]
@@ -95,8 +100,12 @@ impl Step {
     /// Sets `failures` and `is_machine_limited` from the other fields.
     pub fn apply_criteria(mut self) -> Self {
         let tolerance = HIT_RATE_TOLERANCE + HIT_RATE_SAMPLING_ERROR / (self.figures.requests as f64).sqrt();
+        let is_fast = match self.has_long_prompts {
+            true => self.figures.slow_restore_rate <= 1.0 - MIN_SUCCESS_RATE,
+            false => self.figures.restore_ms.p99 < MAX_P99_MS,
+        };
         let criteria = [
-            ("p99", self.figures.restore_ms.p99 < MAX_P99_MS),
+            ("p99", is_fast),
             ("truncated", self.figures.complete_restore_rate >= MIN_SUCCESS_RATE),
             ("hit-rate", self.figures.prefix_hit_rate >= self.lru_hit_rate - tolerance),
             ("writes", self.figures.write_success_rate >= MIN_SUCCESS_RATE),
@@ -125,6 +134,9 @@ impl fmt::Display for Step {
             utilization.mean_node_link_use,
             utilization.cpu_use,
         )?;
+        if self.has_long_prompts {
+            write!(formatter, ", slow {:.4}", figures.slow_restore_rate)?;
+        }
         if !self.failures.is_empty() {
             write!(formatter, ", FAILS {}", self.failures.join("+"))?;
         }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use kvfence_standin::{
-    BLOCK_TOKENS, LruModel, PrefixLevel, Request, RequestStream, Tellwick, TokenSegment, add_engine_caches,
-    generate_conversations, repeat_trace, route_to_home_clients, shift_popularity,
+    Agents, BLOCK_TOKENS, LruModel, PrefixLevel, Request, RequestStream, Tellwick, TokenSegment,
+    add_engine_caches, generate_conversations, repeat_trace, route_to_home_clients, shift_popularity,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -27,6 +27,10 @@ const ENGINE_WARMUP: Duration = Duration::from_secs(600);
 const STICKY_SHARE: f64 = 0.9;
 /// The time at the peak for which a prompt keeps its rank in [`Workload::ShiftingPopularity`].
 const SHIFT_PERIOD: Duration = Duration::from_secs(120);
+/// The peak of [`Workload::Agents`], over that of the other workloads.
+const AGENTS_RATE_FACTOR: f64 = 2.0;
+/// The timeout of its calls, which exceeds the latency bound of its longest prompts.
+const AGENTS_DEADLINE: Duration = Duration::from_secs(2);
 /// The nodes are all full once they were offered this multiple of their capacity.
 const FILL_FACTOR: f64 = 1.2;
 
@@ -82,6 +86,15 @@ impl Traffic {
             Workload::ShiftingPopularity => {
                 (parameters.generate_prefill()?.collect(), shift_popularity(&parameters, SHIFT_PERIOD)?)
             }
+            Workload::Agents => {
+                let agents = Agents {
+                    client_count: parameters.client_count,
+                    tenant_count: options.tenants,
+                    deadline: AGENTS_DEADLINE,
+                    ..Agents::new(AGENTS_RATE_FACTOR * options.get_scale(), seed)
+                };
+                (agents.generate_prefill()?.collect(), agents.generate_requests(Duration::MAX)?)
+            }
             Workload::Trace => {
                 let requests = repeat_trace(trace.to_vec(), options.trace_copies.get().into(), &parameters);
                 (Vec::new(), requests.context("the trace has no full block")?)
@@ -91,10 +104,12 @@ impl Traffic {
         // Conversations that only the engines saw would be absent from the nodes.
         let origin = if workload == Workload::EngineCache { ENGINE_WARMUP } else { Duration::ZERO };
         if workload.has_engine_caches() {
-            let filtered = add_engine_caches(requests, LinksOptions::count_blocks(ENGINE_CACHE));
+            let filtered = add_engine_caches(requests, options.count_blocks(ENGINE_CACHE));
             requests = Box::new(filtered.skip_while(move |request| request.arrival < origin));
         }
-        let capacity_blocks = LinksOptions::count_blocks(options.node_memory) * options.count_nodes();
+        // A disk also has the blocks that are in memory.
+        let node_bytes = options.node_memory.max(options.node_disk.unwrap_or_default());
+        let capacity_blocks = options.count_blocks(node_bytes) * options.count_nodes();
         let mut traffic = Self {
             prefill: Vec::new(),
             position: Duration::ZERO,

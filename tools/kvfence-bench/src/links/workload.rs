@@ -22,10 +22,11 @@ pub enum Workload {
     StickyEngineCache,
     ShiftingPopularity,
     EmptyCaches,
+    Agents,
     Trace,
 }
 
-const WORKLOAD_NAMES: [(&str, Workload); 12] = [
+const WORKLOAD_NAMES: [(&str, Workload); 13] = [
     ("tellwick", Workload::Tellwick),
     ("system-prompts", Workload::SystemPrompts),
     ("tree", Workload::Tree),
@@ -37,6 +38,7 @@ const WORKLOAD_NAMES: [(&str, Workload); 12] = [
     ("sticky-engine-cache", Workload::StickyEngineCache),
     ("shifting-popularity", Workload::ShiftingPopularity),
     ("empty-caches", Workload::EmptyCaches),
+    ("agents", Workload::Agents),
     ("trace", Workload::Trace),
 ];
 
@@ -75,7 +77,11 @@ impl Workload {
     pub fn extends_prefixes(self) -> bool {
         matches!(
             self,
-            Self::Conversations | Self::StickyConversations | Self::StickyEngineCache | Self::Trace
+            Self::Conversations
+                | Self::StickyConversations
+                | Self::StickyEngineCache
+                | Self::Agents
+                | Self::Trace
         )
     }
 
