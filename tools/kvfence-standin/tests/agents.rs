@@ -63,6 +63,19 @@ fn the_prefill_has_every_earlier_turn_and_single_use_tenants_never_hit() {
 }
 
 #[test]
+fn the_tenant_count_changes_only_the_tenants_of_the_requests() {
+    let expected = collect_requests(&Agents::new(0.01, 6), HOUR);
+    let requests = collect_requests(&Agents { tenant_count: 11, ..Agents::new(0.01, 6) }, HOUR);
+    let tenants: HashSet<&str> = requests.iter().map(|request| request.identity.tenant.as_str()).collect();
+    assert_eq!((tenants.len(), tenants.iter().filter(|name| name.starts_with("agents-")).count()), (11, 5));
+    assert!(
+        requests.iter().map(|request| &request.segments).eq(expected.iter().map(|request| &request.segments))
+    );
+    let error = Agents { tenant_count: 1, ..Agents::new(0.01, 6) }.generate_requests(HOUR).err().unwrap();
+    assert!(error.to_string().starts_with("the tenant count is 1;"));
+}
+
+#[test]
 fn the_seed_selects_the_requests_and_the_speed_only_their_times() {
     let workload = Agents::new(0.01, 3);
     let requests = collect_requests(&workload, HOUR / 8);

@@ -104,7 +104,7 @@ pub struct LinksOptions {
     #[arg(long, value_name = "FILE")]
     pub(super) plot: Option<PathBuf>,
 
-    /// Multiples of the peak (30,000 lookups/s for 48 nodes; 60,000 with agents) that are always measured
+    /// Multiples of the peak (30,000 lookups/s for 48 nodes; with agents, 75 for each client) that are always measured
     #[arg(long, value_name = "F,...", value_delimiter = ',', num_args = 0.., value_parser = parse_factor)]
     #[arg(default_value = "1,1.5", help_heading = "Measurements")]
     pub(super) loads: Vec<f64>,

@@ -27,8 +27,8 @@ const ENGINE_WARMUP: Duration = Duration::from_secs(600);
 const STICKY_SHARE: f64 = 0.9;
 /// The time at the peak for which a prompt keeps its rank in [`Workload::ShiftingPopularity`].
 const SHIFT_PERIOD: Duration = Duration::from_secs(120);
-/// The peak of [`Workload::Agents`], over that of the other workloads.
-const AGENTS_RATE_FACTOR: f64 = 2.0;
+/// The peak of [`Workload::Agents`] for each client, in blocks per second.
+const AGENTS_LOOKUPS_PER_CLIENT: f64 = 75.0;
 /// The timeout of its calls, which exceeds the latency bound of its longest prompts.
 const AGENTS_DEADLINE: Duration = Duration::from_secs(2);
 /// The nodes are all full once they were offered this multiple of their capacity.
@@ -90,8 +90,9 @@ impl Traffic {
                 let agents = Agents {
                     client_count: parameters.client_count,
                     tenant_count: options.tenants,
+                    lookups_per_second: AGENTS_LOOKUPS_PER_CLIENT * parameters.client_count as f64,
                     deadline: AGENTS_DEADLINE,
-                    ..Agents::new(AGENTS_RATE_FACTOR * options.get_scale(), seed)
+                    ..Agents::new(1.0, seed)
                 };
                 (agents.generate_prefill()?.collect(), agents.generate_requests(Duration::MAX)?)
             }
