@@ -66,7 +66,7 @@ class CallChecker:
             if status in ("hit", "committed"):
                 self.check_epoch(call, epoch, status)
             elif epoch and call["start"] + call["duration"] > self.history.find_epoch_end(epoch):
-                self.totals.counts["blocks that were not accepted from a removed epoch"] += count
+                self.totals.counts[f"blocks of a removed epoch, {reason}"] += count
             if status == "hit" and kind == "restore":
                 self.totals.counts[f"hits from {source}"] += count
                 self.totals.counts[f"hits of {IDENTITY_FIELDS[call['identity']]}"] += count
@@ -104,6 +104,9 @@ class CallChecker:
     def check_deadline(self, call: Record) -> None:
         overrun = call["duration"] - call["timeout"]
         self.totals.counts["calls that reached their deadline"] += overrun >= 0
+        self.totals.counts["queued calls of over 15 s"] += (
+            call["workload"] == "queued" and call["duration"] > 15
+        )
         if overrun <= DEADLINE_TOLERANCE:
             return
         deadline, end = call["start"] + call["timeout"], call["start"] + call["duration"]

@@ -37,8 +37,10 @@ def create_node_faults(nodes: list[int], node_count: int) -> list[Fault]:
         churn += [(time, "restart_node", drained), *create_pause(time + 0.3, paused, 3 + index)]
         churn += [(time + 2, "kill_node", killed), (time + 3, "start_node", killed)]
     joiners, rack, stale = [node_count, node_count + 1], nodes[24:30], nodes[30]
+    # A running client drops its requests when it sees the removal. This one first reads the node's answers.
+    long_pause = [*create_pause(2, nodes[1], 20), (4, "pause_client", 3), (22.5, "resume_client", 3)]
     return [
-        Fault("node-pause", 50, create_pause(2, nodes[1], 20), 0.8, [nodes[1]]),
+        Fault("node-pause", 50, long_pause, 0.8, [nodes[1]]),
         Fault("node-kill", 40, [(2, "kill_node", nodes[2]), (14, "start_node", nodes[2])], 0.8, [nodes[2]]),
         Fault("short-pauses", 30, short_pauses, 0.9),
         Fault("pauses-near-the-lease", 55, lease_pauses, 0.7, nodes[6:12]),

@@ -113,6 +113,10 @@ def create_workloads(plan: Record, process: int, variant: str) -> tuple[list[Any
         queued = add_client("engine", 100)
         for identity in ["purged", "second"]:
             add_workload("queued", "serve", identity, 1, range(100), range(8, 41), clients=queued, timeout=30)
+        if process == 3:
+            start, _ = get_fault_interval(plan, "node-pause")
+            options = {"clients": queued, "timeout": 30, "start": start + 2, "end": start + 4}
+            add_workload("queued", "serve", "main", 0.02, range(100), blocks, **options)
     for index, token in enumerate(["reader", "expiring", "revoked"]):
         if process % 8 == index:
             client = add_client(token)

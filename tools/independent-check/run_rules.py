@@ -84,7 +84,8 @@ def check_kept_epoch(history: History, _: Totals) -> Violations:
 def list_removal_times(history: History) -> Iterator[tuple[str, str, float]]:
     for record in history.records["signal"]:
         fault = history.find_fault(record["time"]) or {"name": ""}
-        if fault["name"] in ("node-pause", "node-kill") and record["signal"] != signal.SIGCONT:
+        is_failure = record["process"].startswith("cache") and record["signal"] != signal.SIGCONT
+        if is_failure and fault["name"] in ("node-pause", "node-kill"):
             times = [time for time, name in history.list_departures() if name == record["process"]]
             removal = min((time for time in times if time > record["time"]), default=math.inf)
             yield fault["name"], record["process"], removal - record["time"]
