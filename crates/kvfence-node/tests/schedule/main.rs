@@ -605,3 +605,26 @@ fn hosts_that_are_slower_than_the_link_do_not_hold_up_the_others() {
         assert!(cut_count * 100 < gets.len() && delay_ms < 50.0);
     }
 }
+
+/// The kernel divides a full link by socket, so the route to each of a few hosts looks saturated too.
+#[test]
+fn overload_from_a_few_hosts_with_several_sockets_is_refused_and_reported() {
+    for host_count in [4, 8, 16] {
+        let mut model = Model::new(host_count, 2, LINK_RATE / 16.0, BLOCK_BYTES / 4);
+        model.max_queued_bytes = 128 << 10;
+        let connections = 0..host_count * CONNECTIONS_PER_HOST;
+        let offer = |model: &mut Model| model.offer_load("acme", connections.clone(), 3.0 * model.link_rate);
+        model.run(3.0, offer);
+        let mut backlogs = Vec::new();
+        let gets = model.run(6.0, |model| {
+            offer(model);
+            backlogs.push(model.scheduler.collect_load(model.now).backlog);
+        });
+        let p99_ms = compute_p99_ms(gets.iter().filter(|get| get.decision.block_count > 0));
+        let backlog_ms = compute_percentile_ms(backlogs, 50);
+        println!("{host_count} hosts: p99 {p99_ms:.0} ms, median backlog {backlog_ms:.0} ms");
+        assert!(p99_ms < 1000.0, "admitted gets outlast their timeout: p99 {p99_ms:.0} ms");
+        assert!(backlog_ms > 125.0, "the median backlog is {backlog_ms:.0} ms");
+        assert!(model.busy_time.as_secs_f64() / 6.0 >= 0.97);
+    }
+}

@@ -3,10 +3,13 @@
 //! Only what all clients share counts: the link and the threads. The route to one host does not, because the node sees
 //! only its own share of that host's link, which grows when other nodes finish.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
+use super::connections::MIN_LINK_HOST_COUNT;
+use super::dispatch::FULL_LINK_SHARE;
 use super::flow::{Flow, Transfer};
 use super::shares::{MOVE_TENANT, ShareId, Tenant};
 use super::state::Scheduler;
@@ -219,6 +222,7 @@ impl Scheduler {
         let mut link = Backlog::new(self.get_link_rate());
         let mut tenants: Vec<_> = self.shares.iter_tenants().map(|(tenant, id)| (id, tenant, 0)).collect();
         tenants.sort_by_key(|&(id, ..)| id);
+        let shares_link = self.do_routes_share_link(now);
         for flow in self.iter_backlogged_flows() {
             load.in_flight_bytes += flow.in_flight_bytes();
             load.stalled_connection_count += usize::from(flow.is_stalled);
@@ -228,7 +232,7 @@ impl Scheduler {
                     tenants[index].2 += queue.byte_count;
                 }
             }
-            if !flow.is_stalled && !self.is_limited_by_route(flow, now) {
+            if !flow.is_stalled && (shares_link || !self.is_limited_by_route(flow, now)) {
                 link.add_flow(flow, None);
             }
         }
@@ -255,6 +259,17 @@ impl Scheduler {
         self.hosts[flow.host_index].path.is_saturated(now)
     }
 
+    /// Whether the link is full, and the routes to several hosts look saturated. The kernel divides a full link by
+    /// socket, so each host's payload then waits in its own sockets, although the link is their common bottleneck.
+    fn do_routes_share_link(&self, now: Timestamp) -> bool {
+        let uses_link = |flow: &&Flow| !self.hosts[flow.host_index].is_same_host;
+        self.get_link_rate().is_some_and(|rate| self.link.mean_rate() >= rate * FULL_LINK_SHARE) && {
+            let flows = self.iter_backlogged_flows().filter(|flow| self.is_limited_by_route(flow, now));
+            BTreeSet::from_iter(flows.filter(uses_link).map(|flow| flow.host_index)).len()
+                >= MIN_LINK_HOST_COUNT
+        }
+    }
+
     fn estimate_thread_backlog(&self, thread_index: usize) -> Duration {
         let mut backlog = Backlog::new(self.threads[thread_index].get_bytes_per_second());
         if backlog.bytes_per_second.is_some() {
@@ -271,11 +286,16 @@ impl Scheduler {
         let mut link = Backlog::new(self.get_link_rate());
         let mut thread = Backlog::new(self.threads[own_flow.thread_index].get_bytes_per_second());
         if [link, thread].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
+            // A host without a queue of its own passes the others, whichever bottleneck they wait for.
+            let shares_link = self.is_limited_by_route(own_flow, now) && self.do_routes_share_link(now);
             for flow in self.iter_backlogged_flows() {
                 if flow.is_stalled && !std::ptr::eq(flow, own_flow) {
                     continue;
                 }
-                if flow.host_index == own_flow.host_index || !self.is_limited_by_route(flow, now) {
+                if shares_link
+                    || flow.host_index == own_flow.host_index
+                    || !self.is_limited_by_route(flow, now)
+                {
                     link.add_flow(flow, share);
                 }
                 if flow.thread_index == own_flow.thread_index {

@@ -22,7 +22,7 @@ const TARGET_DELAY: Duration = Duration::from_millis(2);
 /// The same on the node's own host, where a shorter delay is the reader waiting for a core.
 const SAME_HOST_TARGET_DELAY: Duration = Duration::from_millis(20);
 /// A queue that delays fewer hosts may be at their own links.
-const MIN_LINK_HOST_COUNT: usize = 3;
+pub(super) const MIN_LINK_HOST_COUNT: usize = 3;
 /// A connection is stalled after this long without an acknowledgement, or after four latencies if that is longer.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(50);
 /// A later report shows the thread's own delay and not that of a path. Timers alone are up to 2 ms late.

@@ -15,7 +15,7 @@ const MAX_GRANT_BYTES: u64 = 2 << 20;
 /// A transfer below this size is cheaper to send than to queue, which costs a further write and a wakeup.
 const SMALL_TRANSFER_BYTES: u64 = 256 << 10;
 /// The link is full while it delivers this share of its rate.
-const FULL_LINK_SHARE: f64 = 0.85;
+pub(super) const FULL_LINK_SHARE: f64 = 0.85;
 
 /// The lowest choice goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
