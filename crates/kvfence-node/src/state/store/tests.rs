@@ -433,3 +433,19 @@ fn concurrent_puts_gets_and_purges_of_mixed_sizes_keep_bytes_and_accounts_exact(
     store.close();
     assert_empty(&store);
 }
+
+/// A known issue: compaction moves only committed blocks, so a page with an open reservation cannot become free.
+#[test]
+#[should_panic(expected = "the large block is refused")]
+fn large_block_is_stored_while_every_page_has_an_unfinished_small_write() {
+    let (store, small) = (create_store(8 * MIB), create_namespace("small", 4096));
+    let mut reservations = Vec::new();
+    for number in 0..2048 {
+        match number % 512 {
+            0 => reservations.push(store.reserve(&small, &create_key(number), START).unwrap()),
+            _ => put_block(&store, &small, number),
+        }
+    }
+    let result = store.reserve(&create_namespace("large", 2 * MIB), &create_key(0), START);
+    assert_ne!(result.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)), "the large block is refused");
+}
