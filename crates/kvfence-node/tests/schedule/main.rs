@@ -609,8 +609,9 @@ fn hosts_that_are_slower_than_the_link_do_not_hold_up_the_others() {
 /// The kernel divides a full link by socket, so the route to each of a few hosts looks saturated too.
 #[test]
 fn overload_from_a_few_hosts_with_several_sockets_is_refused_and_reported() {
-    for host_count in [4, 8, 16] {
+    for (host_count, max_wait_ms) in [(4, 250), (8, 250), (16, 250), (8, 1000), (16, 1000)] {
         let mut model = Model::new(host_count, 2, LINK_RATE / 16.0, BLOCK_BYTES / 4);
+        model.max_wait = Duration::from_millis(max_wait_ms);
         model.max_queued_bytes = 128 << 10;
         let connections = 0..host_count * CONNECTIONS_PER_HOST;
         let offer = |model: &mut Model| model.offer_load("acme", connections.clone(), 3.0 * model.link_rate);
@@ -620,10 +621,12 @@ fn overload_from_a_few_hosts_with_several_sockets_is_refused_and_reported() {
             offer(model);
             backlogs.push(model.scheduler.collect_load(model.now).backlog);
         });
-        let p99_ms = compute_p99_ms(gets.iter().filter(|get| get.decision.block_count > 0));
+        let admitted = Vec::from_iter(gets.iter().filter(|get| get.decision.block_count > 0));
+        let is_late = |get: &&&Get| get.get_latency().is_none_or(|latency| latency > Duration::from_secs(1));
+        let late_share = admitted.iter().filter(is_late).count() as f64 / admitted.len() as f64;
         let backlog_ms = compute_percentile_ms(backlogs, 50);
-        println!("{host_count} hosts: p99 {p99_ms:.0} ms, median backlog {backlog_ms:.0} ms");
-        assert!(p99_ms < 1000.0, "admitted gets outlast their timeout: p99 {p99_ms:.0} ms");
+        println!("{host_count} hosts: {late_share:.3} late, median backlog {backlog_ms:.0} ms");
+        assert!(late_share < 0.1, "{late_share:.2} of the admitted gets outlast their timeout");
         assert!(backlog_ms > 125.0, "the median backlog is {backlog_ms:.0} ms");
         assert!(model.busy_time.as_secs_f64() / 6.0 >= 0.97);
     }

@@ -66,6 +66,8 @@ pub struct Model {
     /// A socket adds no packet to the link's queue while it has this many bytes there, as under TCP Small Queues.
     pub max_queued_bytes: u64,
     pub block_bytes: u64,
+    /// The wait that a get accepts. A client with other gets on the node sends its whole timeout.
+    pub max_wait: Duration,
     pub gets: BTreeMap<TransferId, Get>,
     /// The link's busy time, and its queueing delay at each step.
     pub busy_time: Duration,
@@ -114,6 +116,7 @@ impl Model {
             paused_connections: Vec::new(),
             max_queued_bytes: u64::MAX,
             block_bytes,
+            max_wait: Duration::from_millis(250),
             gets: BTreeMap::new(),
             busy_time: Duration::ZERO,
             queue_delays: Vec::new(),
@@ -126,14 +129,14 @@ impl Model {
         }
     }
 
-    /// Requests 8 blocks, with a timeout of 1 s of which a quarter may be spent waiting.
+    /// Requests 8 blocks, with a timeout of 1 s.
     pub fn submit_get(&mut self, tenant: &'static str, connection: usize) -> Decision {
         let timeout = Duration::from_secs(1);
         let demand = Demand {
             tenant: Some(tenant.into()),
             block_bytes: self.block_bytes,
             block_count: 8,
-            max_wait: timeout / 4,
+            max_wait: self.max_wait,
             timeout,
         };
         let decision = self.scheduler.admit(ConnectionId(connection), &demand, self.now);

@@ -21,6 +21,10 @@ const MAX_THREAD_BACKLOG: Duration = Duration::from_millis(50);
 /// Delivered payload counts as in flight until the next report, whose timer has this resolution.
 const REPORT_DELAY: Duration = Duration::from_millis(1);
 
+/// While the kernel shares the link by socket, later gets pass earlier ones, and the slowest takes about this many times
+/// its forecast. A get then waits for at most its timeout divided by this.
+const UNORDERED_WAIT_DIVISOR: u32 = 3;
+
 /// While the link has a limit, all clients test it at once. This many hosts suffice, also if one has a slow link itself.
 const MAX_TRIAL_COUNT: usize = 2;
 
@@ -125,6 +129,8 @@ impl Backlog {
 /// The backlogs of the link and of a connection's thread.
 struct Forecast {
     backlogs: [Backlog; 2],
+    /// Whether the kernel's shares of the link, and not the order of the gets, decide when the get ends.
+    is_unordered: bool,
     competitor_count: usize,
 }
 
@@ -176,7 +182,11 @@ impl Scheduler {
             wait.is_zero() && count == 1
                 || forecast.estimate_time(count as u64 * demand.block_bytes) <= demand.timeout
         };
-        let counts = 1..=if wait <= demand.max_wait { demand.block_count } else { 0 };
+        let max_wait = match forecast.is_unordered {
+            true => demand.max_wait.min(demand.timeout / UNORDERED_WAIT_DIVISOR),
+            false => demand.max_wait,
+        };
+        let counts = 1..=if wait <= max_wait { demand.block_count } else { 0 };
         let block_count = counts.rev().find(is_in_time).unwrap_or(0);
         self.last_transfer.0 += 1;
         let (transfer, byte_count) = (self.last_transfer, block_count as u64 * demand.block_bytes);
@@ -285,9 +295,10 @@ impl Scheduler {
         let (own_flow, share) = (&self.flows[connection], self.shares.find(tenant));
         let mut link = Backlog::new(self.get_link_rate());
         let mut thread = Backlog::new(self.threads[own_flow.thread_index].get_bytes_per_second());
+        let is_unordered = self.do_routes_share_link(now);
+        // A host without a queue of its own passes the others, whichever bottleneck they wait for.
+        let shares_link = is_unordered && self.is_limited_by_route(own_flow, now);
         if [link, thread].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
-            // A host without a queue of its own passes the others, whichever bottleneck they wait for.
-            let shares_link = self.is_limited_by_route(own_flow, now) && self.do_routes_share_link(now);
             for flow in self.iter_backlogged_flows() {
                 if flow.is_stalled && !std::ptr::eq(flow, own_flow) {
                     continue;
@@ -310,6 +321,7 @@ impl Scheduler {
         if let Some(fraction) = self.shares.move_fraction.filter(|_| share != Some(ShareId::MOVES)) {
             link.bytes_per_second = link.bytes_per_second.map(|rate| rate * (1.0 - fraction));
         }
-        Forecast { backlogs: [link, thread], competitor_count: self.shares.count_competitors(share) }
+        let competitor_count = self.shares.count_competitors(share);
+        Forecast { backlogs: [link, thread], is_unordered, competitor_count }
     }
 }
