@@ -3,19 +3,26 @@
 Found by the fault script `full_link_goodput`: 64 concurrent restores from 8 hosts behind 200 MB/s. Hits used 0.61 of the link, 191 restores ended as `deadline`, and `kvfence_backlog_seconds` was 0 with 200 MB queued.
 
 **Cause.** A forecast leaves out the payload of hosts whose own route is saturated, because other gets pass it. The kernel divides a full link by socket, so each host's payload waits in its own sockets, and
-every route looked saturated. Each host was then told only its own queue, at the rate of the whole link.
+every route looked saturated. Each host was then told only its own queue, at the rate of the whole link. A client with several gets on a node also accepts a wait of its whole timeout, which assumes that gets end in their order.
 
-**Fix.** While the link is full and at least three routes look saturated, a get of such a host counts the payload of all hosts. So does the metric.
+**Fix.** While the link is full and at least three routes look saturated, a get of such a host counts the payload of all hosts, and so does the metric. No get then waits for more than a third of its timeout.
 
-| Option, in the scheduler's model | p99 of admitted gets, 8 hosts | Gets cut where 100 hosts are slower than the link (limit 1%) |
-|---|---|---|
-| Before | 3.8 s | Passes |
-| Subtract the other routes' rates from a saturated link's | 0.56 s, but 2.8 s with a shorter socket queue, where the link does not look saturated | 2.2% |
-| Count all payload for every host | 0.74 s | 1.3% |
-| **Count it only for hosts whose own route looks saturated** | 0.67 s | 0.2 to 0.4% |
+| On real processes | Hits over the link's rate (limit 0.75) |
+|---|---|
+| Before | 0.61, 0.74, 0.56, 0.65 |
+| All hosts count | 0.75, 0.68, 0.74 |
+| And the shorter wait, at first only for hosts whose route looks saturated | 0.85, 0.92, 0.90 |
 
-**A wrong guess.** The client's window was blamed first, for requesting blocks just before their deadline. The node's metrics during the run showed that the queue was on the node.
+| In the scheduler's model | Result |
+|---|---|
+| Subtract the other routes' rates from a saturated link's | 2.2% of the gets are cut where hosts are slower than the link (limit 1%). With short socket queues the link does not look saturated. |
+| Count all payload for every host, also one without a queue | 1.3% are cut there |
+| Shorten the wait only for hosts whose route looks saturated | With 16 hosts the backlog is 1.3 s: a refused host soon looks unsaturated, and is admitted for its whole timeout |
+| A wait of all, half, a third or a quarter of the timeout | Up to 53%, 3%, 4% and 1% of the admitted gets are late. Before the fix, 44 to 100%. |
+
+**Wrong guesses.** The client's window was blamed first, for requesting blocks just before their deadline. The node's metrics showed that the queue was on the node.
+One run of 0.82 then suggested that the first half of the fix sufficed.
 
 **Test.** `overload_from_a_few_hosts_with_several_sockets_is_refused_and_reported` in `tests/schedule`.
 
-**Limit.** The kernel still shares the link by socket, so the p99 is 0.7 to 0.8 s with 4 to 16 hosts, although the node admits a wait of only 0.25 s.
+**Limit.** The kernel still shares the link by socket. With 4 to 16 hosts and an admitted wait of 0.25 s, the model's p99 is 0.7 to 0.8 s.
