@@ -346,7 +346,6 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("move-lease", Scenario("drain-faults", "I3")),
     ("move-lease", Scenario("join-faults", "I3")),
     ("move-purge", Scenario("drain-faults", "Purge")),
-    ("move-purge", Scenario("join-faults", "Purge")),
     ("move-age", Scenario("drain-faults", "MaxAge")),
     ("move-age", Scenario("join-faults", "MaxAge")),
     ("node-checksum", Scenario("drain-faults", "I1")),

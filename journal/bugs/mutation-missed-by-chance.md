@@ -24,3 +24,16 @@ The scenario's earlier loads, limits and checks are unchanged.
 
 **A second test of the same CI run,** `reply_of_the_coordinator_outlasts_a_deep_queue`, failed in 11 of 60 runs on busy cores. Its proxy released a held reply and a later handshake at the same instant,
 so the handshake could arrive first, which a queue does not allow. The proxy now delays new connections by the queue's depth: 0 of 120. The assertions are unchanged.
+
+## A second pair
+
+The repeats also missed `move-purge` in `join-faults`, in 2 of 6 runs on busy cores. In `drain-faults` it was caught in 6 of 6, with 8 to 24 violations.
+In a join, the receiver must reach a purged block of the fenced sender in the last second of that sender's lease, and it pulls from several senders in turn.
+
+| Option | Result |
+|---|---|
+| A writer of prompts that no reader stores again | 1 and 2 violations, so no gain. We had guessed that readers rewrote the purged blocks first. |
+| A longer lease or an earlier release of the trap | Not tried: it changes the scenario's timing. |
+| Run the mutation only in `drain-faults` | Chosen. Joins and drains share the mutated line, and three deterministic tests of the node fail without it. |
+
+`join-faults` itself still runs with its purges. Its audit, and that of `drain-faults`, now also reads the prompts that left the workload in the last 10 s, because `move-lease` was once caught by a single block.

@@ -88,6 +88,13 @@ fn restore_ring(harness: &mut Harness) -> Result<()> {
     harness.testbed.wait_for_full_ring()
 }
 
+/// Reads all copies of the default loads' prompts, also of those that left the workload during the moves.
+fn audit_default_prompts(harness: &mut Harness) -> Result<()> {
+    let mut workload = harness.create_load_spec().workload;
+    workload.prompt_count += 10 * workload.prompts_per_second;
+    harness.audit_copies(&workload)
+}
+
 /// Calls `start_moves` for each fault, which affects node 0 or the other side of its moves.
 fn run_rounds(harness: &mut Harness, start_moves: fn(&mut Harness) -> Result<()>) -> Result<()> {
     harness.history.append(&Record::MinMovedCount(500));
@@ -99,7 +106,7 @@ fn run_rounds(harness: &mut Harness, start_moves: fn(&mut Harness) -> Result<()>
     release_moves(harness);
     restore_ring(harness)?;
     // Only one block of each connection was delayed, and the loads may never read it from its receiver.
-    harness.audit_copies(&harness.create_load_spec().workload)?;
+    audit_default_prompts(harness)?;
 
     let workload = start_tenants(harness)?.workload;
     for fault in [Fault::Fence, Fault::Pause, Fault::Kill] {
@@ -125,7 +132,7 @@ fn corrupt_moves(harness: &mut Harness) -> Result<()> {
     harness.testbed.terminate_node(MOVING_NODE)?;
     let flip_count = harness.testbed.links[MOVING_NODE].front.get_event_count(Event::FlippedBit);
     harness.require(flip_count > 0, format!("{flip_count} flipped bits in moves"));
-    harness.audit_copies(&harness.create_load_spec().workload)
+    audit_default_prompts(harness)
 }
 
 pub fn interrupt_drains(harness: &mut Harness) -> Result<()> {
