@@ -581,6 +581,27 @@ fn reader_on_the_same_host_is_not_held_back_by_its_tenants_share_of_the_link() {
     assert!(leading_count > control_count * 9 / 10);
 }
 
+/// Other nodes fill the host's link at first, so its window is the smallest. The stopped reader has the older get.
+#[test]
+fn stopped_reader_does_not_hold_the_window_of_its_host() {
+    const HOST_RATE: f64 = 100e6;
+    for delay_seconds in [0.0, 0.05, 0.3] {
+        let mut model = Model::new(1, 1, LINK_RATE, 32 << 10);
+        let submit_8_mib =
+            |model: &mut Model, connection| [(); 32].map(|()| model.submit_get("acme", connection))[31];
+        model.host_rates = [(0, HOST_RATE / 20.0)].into();
+        model.run(1.0, |model| model.offer_load("acme", 0..1, HOST_RATE / 15.0));
+        submit_8_mib(&mut model, 0);
+        (model.host_rates, model.stopped_connections) = ([(0, HOST_RATE)].into(), vec![0]);
+        model.run(delay_seconds, |_| ());
+        let transfer = submit_8_mib(&mut model, 1).transfer;
+        model.run(1.0, |_| ());
+        let (latency, link_seconds) = (model.gets[&transfer].get_latency(), (16 << 20) as f64 / HOST_RATE);
+        println!("{delay_seconds} s after the stop: {latency:?}");
+        assert!(latency.is_some_and(|latency| latency.as_secs_f64() < 1.5 * link_seconds), "{latency:?}");
+    }
+}
+
 /// Between virtual machines one connection carries a fraction of the link, and some hosts are much slower still.
 #[test]
 fn hosts_that_are_slower_than_the_link_do_not_hold_up_the_others() {

@@ -17,6 +17,8 @@ const STEP: Duration = Duration::from_micros(100);
 const MIN_TIMER: Duration = Duration::from_millis(1);
 const SOCKET_BUFFER_BYTES: u64 = 256 << 10;
 const PACKET_BYTES: u64 = 64 << 10;
+/// Linux delays an acknowledgement this long while the reader leaves the data in its socket.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 pub const CONNECTIONS_PER_HOST: usize = 4;
 
 /// A get that the model has admitted, in full or in part.
@@ -63,6 +65,8 @@ pub struct Model {
     pub host_rates: BTreeMap<usize, f64>,
     /// The connections with a closed receive window.
     pub paused_connections: Vec<usize>,
+    /// The connections whose reader does not run, and whose receive window is still open.
+    pub stopped_connections: Vec<usize>,
     /// A socket adds no packet to the link's queue while it has this many bytes there, as under TCP Small Queues.
     pub max_queued_bytes: u64,
     pub block_bytes: u64,
@@ -114,6 +118,7 @@ impl Model {
             descheduled_until: Timestamp::ZERO,
             host_rates: BTreeMap::new(),
             paused_connections: Vec::new(),
+            stopped_connections: Vec::new(),
             max_queued_bytes: u64::MAX,
             block_bytes,
             max_wait: Duration::from_millis(250),
@@ -269,6 +274,9 @@ impl Model {
                 let free_at = self.host_free_at.entry(host).or_default();
                 *free_at = self.now.max(*free_at) + Duration::from_secs_f64(byte_count as f64 / rate);
                 arrives_at = *free_at;
+            }
+            if self.stopped_connections.contains(&connection) {
+                arrives_at += ACKNOWLEDGEMENT_DELAY;
             }
             self.acknowledgements
                 .entry(arrives_at + self.round_trip)

@@ -40,7 +40,6 @@ impl Scheduler {
             link_queue: LinkQueue::default(),
             monitor: LinkMonitor::default(),
             move_bytes: 0,
-            lagging_bytes: 0,
             uploads: Uploads::default(),
             hosts: Slab::new(),
             host_indexes: BTreeMap::new(),

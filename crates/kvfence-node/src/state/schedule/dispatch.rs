@@ -88,9 +88,7 @@ impl Scheduler {
         if let (FlowState::Ready, [queue]) = (flow.state, &flow.queues[..])
             && queue.share != ShareId::MOVES
             && queue.byte_count < SMALL_TRANSFER_BYTES
-            && self.has_link_room(flow.lagging_bytes, now)
-            && self.get_open_window(flow.host_index, now).is_some()
-            && self.get_link_grant_bytes(flow, now).is_some()
+            && self.may_send(flow, now)
         {
             let transfer = queue.transfers[0].id;
             self.mark_inactive(connection);
@@ -105,8 +103,20 @@ impl Scheduler {
 
     /// Whether the link's window has room for a flow with `own_lagging_bytes`.
     fn has_link_room(&self, own_lagging_bytes: u64, now: Timestamp) -> bool {
-        let ignored_bytes = self.count_background_bytes() + self.lagging_bytes - own_lagging_bytes;
-        !self.link.is_window_full_without(ignored_bytes, now)
+        self.link.has_room(own_lagging_bytes, self.count_background_bytes(), now)
+    }
+
+    /// Whether the window of the host with `host_index` has room for a flow with `own_lagging_bytes`.
+    fn has_host_room(&self, host_index: usize, own_lagging_bytes: u64, now: Timestamp) -> bool {
+        let path = &self.hosts[host_index].path;
+        !path.is_saturated(now) || path.has_room(own_lagging_bytes, 0, now)
+    }
+
+    /// Whether both windows and the link's queue have room for `flow`.
+    fn may_send(&self, flow: &Flow, now: Timestamp) -> bool {
+        self.has_link_room(flow.link_lagging_bytes, now)
+            && self.has_host_room(flow.host_index, flow.host_lagging_bytes, now)
+            && self.get_link_grant_bytes(flow, now).is_some()
     }
 
     /// A grant that resumes needs only its thread. A new one also needs room in the windows.
@@ -175,13 +185,11 @@ impl Scheduler {
         let mut full_host_index = None;
         // A reader on the node's own host does not use the link.
         let is_leading = leading_shares.contains(&candidates[0].share);
-        let may_send = |candidate: &&Candidate| !is_leading || self.hosts[candidate.host_index].is_same_host;
-        for &Candidate { transfer, connection, host_index, .. } in candidates.iter().filter(may_send) {
-            if full_host_index != Some(host_index) && self.get_open_window(host_index, now).is_some() {
-                let flow = &self.flows[connection];
-                if self.has_link_room(flow.lagging_bytes, now)
-                    && self.get_link_grant_bytes(flow, now).is_some()
-                {
+        let is_eligible =
+            |candidate: &&Candidate| !is_leading || self.hosts[candidate.host_index].is_same_host;
+        for &Candidate { transfer, connection, host_index, .. } in candidates.iter().filter(is_eligible) {
+            if full_host_index != Some(host_index) && self.has_host_room(host_index, 0, now) {
+                if self.may_send(&self.flows[connection], now) {
                     return Some(Choice { virtual_bytes, transfer, connection });
                 }
             } else {
@@ -191,13 +199,10 @@ impl Scheduler {
         None
     }
 
-    /// Returns the smaller of the link's and the host's window, or `None` if the host's is full.
-    fn get_open_window(&self, host_index: usize, now: Timestamp) -> Option<u64> {
+    /// Returns the smaller of the link's and the host's window.
+    fn get_window_bytes(&self, host_index: usize, now: Timestamp) -> u64 {
         let (link_window, host) = (self.link.get_window_bytes(now), &self.hosts[host_index].path);
-        if !host.is_saturated(now) {
-            return Some(link_window);
-        }
-        (!host.is_window_full(now)).then(|| link_window.min(host.get_window_bytes(now)))
+        if host.is_saturated(now) { link_window.min(host.get_window_bytes(now)) } else { link_window }
     }
 
     /// Returns the largest grant that the link's queue allows for `flow`, or `None` if it must wait.
@@ -216,7 +221,7 @@ impl Scheduler {
     /// Returns the grant's size.
     fn issue_grant(&mut self, connection: ConnectionId, transfer: TransferId, now: Timestamp) -> u64 {
         let host_index = self.flows[connection].host_index;
-        let window_bytes = self.get_open_window(host_index, now).unwrap_or(0);
+        let window_bytes = self.get_window_bytes(host_index, now);
         let grant_bytes = (window_bytes / GRANTS_PER_WINDOW).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES);
         let max_bytes =
             self.get_link_grant_bytes(&self.flows[connection], now).expect("the connection may send");

@@ -66,7 +66,9 @@ pub(super) struct Flow {
     /// Those of them that are moves on the link.
     pub(super) counted_move_bytes: u64,
     /// The others of them that may be waiting for the reader's route. They close the link's window only for this flow.
-    pub(super) lagging_bytes: u64,
+    pub(super) link_lagging_bytes: u64,
+    /// The counted bytes that may be waiting for the reader's process. They close the host's window only for this flow.
+    pub(super) host_lagging_bytes: u64,
     pub(super) progress_at: Timestamp,
     /// When the next report is due; `None` if no payload is in flight.
     pub(super) report_at: Option<Timestamp>,
@@ -91,7 +93,8 @@ impl Flow {
             is_sending: false,
             counted_bytes: 0,
             counted_move_bytes: 0,
-            lagging_bytes: 0,
+            link_lagging_bytes: 0,
+            host_lagging_bytes: 0,
             progress_at: Timestamp::ZERO,
             report_at: None,
             is_listed: false,

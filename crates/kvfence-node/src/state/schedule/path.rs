@@ -29,8 +29,11 @@ const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
 const MIN_UPLOAD_RATE_SHARE: f64 = 0.8;
 /// Payload is late after this many target latencies. A path's own queue delays none as long.
 const LATE_FACTOR: u32 = 2;
-/// It takes this many hosts with late payload to close the window for all others.
-const LATE_HOST_COUNT: u64 = 8;
+/// A connection lags after the target delay and this long without an acknowledgement. The window's own queue is shorter.
+const MAX_SILENCE: Duration = Duration::from_millis(8);
+/// It takes this many lagging readers to close the window for all others. A reader is a host on the link, and a
+/// connection on the route to a host.
+const LAGGING_READER_COUNT: u64 = 8;
 /// The weight of one interval in the mean rate.
 const MEAN_RATE_WEIGHT: f64 = 0.2;
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
@@ -64,6 +67,9 @@ pub(super) struct Path {
     /// the thread waits for a core, so the queue must last that long.
     thread_delay: Duration,
     in_flight_bytes: u64,
+    /// Those of them that may be waiting for their reader, and close the window only for their own connection. If one
+    /// reader could hold the window, its rate would be the only evidence of the path's.
+    lagging_bytes: u64,
     /// `None` until the first saturation.
     window_bytes: Option<u64>,
     bytes_per_second: Option<f64>,
@@ -93,6 +99,7 @@ impl Path {
             upload_rate: 0.0,
             thread_delay: Duration::ZERO,
             in_flight_bytes: 0,
+            lagging_bytes: 0,
             window_bytes: None,
             bytes_per_second: None,
             rate_samples: VecDeque::new(),
@@ -137,18 +144,32 @@ impl Path {
         self.in_flight_bytes >= self.get_window_bytes(now)
     }
 
-    /// Whether the window is full even without `ignored_bytes` of the payload in flight.
-    pub(super) fn is_window_full_without(&self, ignored_bytes: u64, now: Timestamp) -> bool {
-        self.in_flight_bytes - ignored_bytes >= self.get_window_bytes(now)
+    /// Whether the window has room for a connection with `own_lagging_bytes`, without `ignored_bytes` of the payload in flight.
+    pub(super) fn has_room(&self, own_lagging_bytes: u64, ignored_bytes: u64, now: Timestamp) -> bool {
+        self.in_flight_bytes + own_lagging_bytes - self.lagging_bytes - ignored_bytes
+            < self.get_window_bytes(now)
+    }
+
+    /// Sets one connection's `lagging_bytes` to `byte_count`.
+    pub(super) fn replace_lagging_bytes(&mut self, lagging_bytes: &mut u64, byte_count: u64) {
+        self.lagging_bytes = self.lagging_bytes - std::mem::replace(lagging_bytes, byte_count) + byte_count;
     }
 
     /// Returns the most bytes of one host that close the window for other hosts, if the oldest is from `granted_at`.
     ///
     /// Late payload waits either for this path or for the host's own route, and only another host's payload shows which.
-    /// If one slow host could hold the window, its rate would be the only evidence of the path's.
     pub(super) fn get_host_limit(&self, granted_at: Timestamp, now: Timestamp) -> u64 {
         let is_late = now > granted_at + self.compute_target_latency() * LATE_FACTOR;
-        if is_late { self.get_window_bytes(now) / LATE_HOST_COUNT } else { u64::MAX }
+        if is_late { self.get_window_bytes(now) / LAGGING_READER_COUNT } else { u64::MAX }
+    }
+
+    /// Returns the most bytes of a connection without progress since `progress_at` that close the window for others.
+    ///
+    /// The kernel of a reader that does not run acknowledges every 40 ms. The test ignores the base latency, because
+    /// those acknowledgements may be its only samples.
+    pub(super) fn get_connection_limit(&self, progress_at: Timestamp, now: Timestamp) -> u64 {
+        let is_silent = now > progress_at + self.target_delay + MAX_SILENCE;
+        if is_silent { self.get_window_bytes(now) / LAGGING_READER_COUNT } else { u64::MAX }
     }
 
     pub(super) fn add_backlogged_host(&mut self) {

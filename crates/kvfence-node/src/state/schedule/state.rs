@@ -51,8 +51,6 @@ pub struct Scheduler {
     pub(super) monitor: LinkMonitor,
     /// The bytes of moves in the link's window.
     pub(super) move_bytes: u64,
-    /// The sum of the flows' `lagging_bytes`.
-    pub(super) lagging_bytes: u64,
     pub(super) uploads: Uploads,
     pub(super) hosts: Slab<Host>,
     pub(super) host_indexes: BTreeMap<IpAddr, usize>,
@@ -112,12 +110,14 @@ impl Scheduler {
         if previous_bytes != byte_count {
             self.update_paths(host_index, |path| path.update_in_flight(previous_bytes, byte_count, now));
         }
-        let lagging_bytes = self.count_lagging_bytes(&self.flows[connection], now);
-        self.lagging_bytes += lagging_bytes;
-        self.lagging_bytes -= std::mem::replace(&mut self.flows[connection].lagging_bytes, lagging_bytes);
+        let link_lagging_bytes = self.count_link_lagging_bytes(&self.flows[connection], now);
+        let (flow, path) = (&mut self.flows[connection], &mut self.hosts[host_index].path);
+        let host_lagging_bytes = byte_count.saturating_sub(path.get_connection_limit(flow.progress_at, now));
+        self.link.replace_lagging_bytes(&mut flow.link_lagging_bytes, link_lagging_bytes);
+        path.replace_lagging_bytes(&mut flow.host_lagging_bytes, host_lagging_bytes);
     }
 
-    fn count_lagging_bytes(&self, flow: &Flow, now: Timestamp) -> u64 {
+    fn count_link_lagging_bytes(&self, flow: &Flow, now: Timestamp) -> u64 {
         let host = &self.hosts[flow.host_index];
         let Some(granted_at) = flow.get_oldest_grant_time().filter(|_| !host.is_same_host) else { return 0 };
         let limit_bytes = self.link.get_host_limit(granted_at, now) / host.backlogged_count as u64;
