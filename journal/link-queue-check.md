@@ -76,3 +76,5 @@ The cases on location passed: 15 runs without a wrong hit, a false miss or a los
 | Beside a stopped process, of 16 | 2, 0, 0 | 0, 0 |
 
 So the change for [a sustained overload](sustained-overload.md) may have made the first case worse. That was not isolated, and the change stays, because without it an overloaded link delivers almost nothing.
+
+[other-processes.md](other-processes.md) has the two causes that were found later, and their fixes.

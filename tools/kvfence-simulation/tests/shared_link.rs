@@ -41,8 +41,12 @@ impl Fixture {
 
     /// Returns a new chain that is ready for `operation`.
     fn prepare_chain(&mut self, operation: Operation, block_count: usize) -> KeyChain {
+        self.prepare_tenant_chain("acme", operation, block_count)
+    }
+
+    fn prepare_tenant_chain(&mut self, tenant: &str, operation: Operation, block_count: usize) -> KeyChain {
         self.chain_count += 1;
-        let builder = Identity::builder("acme", "v1", "layout").block_tokens(1).block_bytes(self.block_bytes);
+        let builder = Identity::builder(tenant, "v1", "layout").block_tokens(1).block_bytes(self.block_bytes);
         let keys = builder.build().unwrap().derive_keys(&vec![self.chain_count; block_count]).unwrap();
         if operation == Restore {
             assert_eq!(
@@ -204,4 +208,58 @@ fn restore_that_needs_most_of_the_link_is_complete_beside_a_client_with_a_slow_n
     let records = fixture.wait_for_calls(2);
     let is_complete = |record: &CallRecord| record.successful_blocks == 8;
     assert!(is_complete(&records[0]) && !is_complete(&records[1]), "{records:?}");
+}
+
+/// Returns the missed blocks of `shard_count` restores that need 0.7 of the link, and start 0.2 s after another process
+/// has begun a restore of `tenant` that takes 1.5 s of `long_timeout`. All clients have shared the link before.
+fn count_misses_beside_long_restore(
+    seed: u64,
+    tenant: &str,
+    shard_count: usize,
+    long_timeout: Duration,
+) -> usize {
+    const LONG_BLOCK_COUNT: usize = 144;
+    let link = Link::from_gigabits(0.8);
+    let mut fixture = Fixture::start(seed, [4, 1 + shard_count], MIB, link);
+    let block_count = (0.7 * link.bytes_per_second) as usize / MIB / shard_count;
+    let long_keys = fixture.prepare_tenant_chain(tenant, Restore, LONG_BLOCK_COUNT);
+    let mut chains = vec![long_keys.slice(..8)];
+    chains.extend((0..shard_count).map(|_| fixture.prepare_chain(Restore, block_count)));
+    fixture.restore_chains(&chains);
+    chains[0] = long_keys.slice(..0);
+    let (world, group) = (&mut fixture.cluster.world, fixture.clients);
+    let first_index = world.get_records(group).len();
+    world.start_call_with(group, (Restore, long_keys), long_timeout, false);
+    world.run_for(SECOND / 5);
+    world.start_call_on_each_client(group, Restore, &chains);
+    world.run_for(3 * SECOND);
+    let (long_record, records) = world.get_records(group)[first_index..].split_last().unwrap();
+    let hit_count: usize = records.iter().map(|record| record.successful_blocks).sum();
+    // The link needs 2.2 s for all blocks.
+    assert!(
+        long_record.successful_blocks == LONG_BLOCK_COUNT && long_record.latency < SECOND * 5 / 2,
+        "{long_record:?}"
+    );
+    shard_count * block_count - hit_count
+}
+
+#[test]
+fn restores_that_fit_their_timeout_are_complete_beside_a_process_with_a_long_one() {
+    for (tenant, shard_count) in [("acme", 1), ("other", 1), ("acme", 4), ("other", 4), ("other", 8)] {
+        let miss_counts =
+            [0, 1, 2, 3].map(|seed| count_misses_beside_long_restore(seed, tenant, shard_count, 60 * SECOND));
+        assert_eq!(miss_counts, [0; 4], "{shard_count} shards beside the tenant {tenant}");
+    }
+}
+
+/// The long restore needs 0.08 of the link.
+#[test]
+#[should_panic(expected = "known issue")]
+fn restores_that_fit_their_timeout_are_complete_beside_a_process_with_little_slack() {
+    let miss_count: usize =
+        (0..4).map(|seed| count_misses_beside_long_restore(seed, "other", 4, 20 * SECOND)).sum();
+    assert_eq!(
+        miss_count, 0,
+        "known issue: a client that has shared the link underestimates its rate at first"
+    );
 }

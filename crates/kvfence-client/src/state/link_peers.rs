@@ -53,6 +53,8 @@ struct Session {
     equal_rate: f64,
     /// The bytes by which the deliveries are behind [`MIN_LINK_USE`].
     unused_bytes: f64,
+    /// Whether the client has a peer, and the deliveries keep up with [`MIN_LINK_USE`].
+    is_link_contended: bool,
 }
 
 #[derive(Default)]
@@ -83,10 +85,18 @@ impl LinkPeers {
         1.0 + self.session.as_ref().map_or(0, |session| session.peer_delivered_bytes.len()) as f64
     }
 
+    pub(super) fn is_link_contended(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_link_contended)
+    }
+
+    /// Returns the rate of the whole link, which is at least the client's `own_rate`.
+    pub(super) fn estimate_link_rate(&self, own_rate: f64) -> f64 {
+        self.session.as_ref().map_or(own_rate, |session| session.bytes_per_second.max(own_rate))
+    }
+
     /// Returns `own_rate`, which may have been measured without peers, or an equal share if that is less.
     pub(super) fn limit_rate(&self, own_rate: f64) -> f64 {
-        let link_rate = self.session.as_ref().map_or(0.0, |session| session.bytes_per_second);
-        own_rate.min(link_rate.max(own_rate) / self.count_clients())
+        own_rate.min(self.estimate_link_rate(own_rate) / self.count_clients())
     }
 
     /// Returns what the lead takes from the window of a call that needs `needed_rate` to end by its deadline.
@@ -105,6 +115,13 @@ impl LinkPeers {
             in_flight_bytes,
             needed_rate: needed_rate as u64,
         })
+    }
+
+    /// Moves the position to the last peer's, as if the client had just joined.
+    pub(super) fn reset_position(&mut self) {
+        if let Some(Session { position, last_position: Some(last_position), .. }) = &mut self.session {
+            *position = *last_position;
+        }
     }
 
     pub(super) fn end_session(&mut self) {
@@ -130,6 +147,7 @@ impl LinkPeers {
             bytes_per_second: 0.0,
             equal_rate: 0.0,
             unused_bytes: 0.0,
+            is_link_contended: false,
         });
         session.last_position = last_position;
         session.peer_delivered_bytes.retain(|id, _| peers.contains_key(id));
@@ -155,7 +173,8 @@ impl LinkPeers {
         let total_needed_rate = needed_rate + peers.values().map(|peer| peer.needed_rate as f64).sum::<f64>();
         let needs_larger_share = total_needed_rate <= link_rate
             && last_peer.is_some_and(|peer| (peer.needed_rate as f64) < MIN_PEER_RATE_SHARE * needed_rate);
-        if needs_larger_share || session.unused_bytes > uncounted_bytes {
+        session.is_link_contended = !peers.is_empty() && session.unused_bytes <= uncounted_bytes;
+        if needs_larger_share || !session.is_link_contended {
             session.position = session.position.min(last_position.unwrap_or(u64::MAX));
         }
         session.unused_bytes = session.unused_bytes.clamp(0.0, uncounted_bytes);

@@ -32,6 +32,8 @@ const MIN_NODE_BLOCK_COUNT: usize = 2;
 const MIN_NODE_BYTES: f64 = (4 << 20) as f64;
 /// A transfer is *long* if it takes this share of its remaining time, so that eight of them on one link would be cut.
 const LONG_TRANSFER_SHARE: f64 = 1.0 / 8.0;
+/// The remaining time counts up to this, the default timeout, because a transfer takes the link from calls with that one.
+const MAX_REMAINING_TIME: Duration = Duration::from_secs(1);
 /// Bounds the work of one event. Later calls advance once earlier ones have ended.
 const MAX_SCANNED_CALL_COUNT: usize = 256;
 /// After a scan without a grant, the next one waits this long for each call, which bounds the scans' CPU time.
@@ -110,8 +112,17 @@ impl Entry {
 
     /// Returns the rate at which `remaining_bytes` and the rest of the chain would end at the deadline.
     fn compute_needed_rate(&self, remaining_bytes: usize, now: Timestamp) -> f64 {
-        let Transfer { later_count, block_bytes, deadline, .. } = self.transfer;
-        (remaining_bytes + later_count * block_bytes) as f64 / deadline.duration_since(now).as_secs_f64()
+        self.compute_rate(remaining_bytes, self.transfer.deadline.duration_since(now))
+    }
+
+    /// Whether `remaining_bytes` and the rest of the chain are a long transfer at `bytes_per_second`.
+    fn is_long(&self, remaining_bytes: usize, bytes_per_second: f64, now: Timestamp) -> bool {
+        let time = self.transfer.deadline.duration_since(now).min(MAX_REMAINING_TIME);
+        self.compute_rate(remaining_bytes, time) > LONG_TRANSFER_SHARE * bytes_per_second
+    }
+
+    fn compute_rate(&self, remaining_bytes: usize, time: Duration) -> f64 {
+        (remaining_bytes + self.transfer.later_count * self.transfer.block_bytes) as f64 / time.as_secs_f64()
     }
 }
 
@@ -161,14 +172,33 @@ impl Window {
     }
 
     pub(super) fn has_long_transfer(&self, now: Timestamp) -> bool {
-        self.compute_needed_rate(now) > LONG_TRANSFER_SHARE * self.rate.bytes_per_second()
+        let rate = self.rate.bytes_per_second();
+        self.entries.values().next().is_some_and(|entry| entry.is_long(self.remaining_bytes, rate, now))
     }
 
-    /// Returns what to tell the peers, and leaves them if the long transfer has ended.
+    /// Whether the deadline of `entry` is so far away that all calls could wait for the peers, and still end by it.
+    fn has_slack(&self, entry: &Entry, now: Timestamp) -> bool {
+        let link_rate = self.peers.estimate_link_rate(self.rate.bytes_per_second());
+        entry.transfer.deadline > now + MAX_REMAINING_TIME
+            && entry.compute_needed_rate(self.remaining_bytes, now) <= LONG_TRANSFER_SHARE * link_rate
+    }
+
+    /// Whether `entry` leaves the link to the peers. Those have no slack, so no two clients wait for each other.
+    fn is_yielding(&self, entry: &Entry, now: Timestamp) -> bool {
+        self.peers.is_link_contended()
+            && self.has_slack(entry, now)
+            && entry.is_long(entry.count_remaining_bytes(), self.rate.bytes_per_second(), now)
+    }
+
+    /// Returns what to tell the peers, and leaves them if the long transfer has ended. A client with slack only reads
+    /// their progress.
     pub(super) fn update_progress(&mut self, now: Timestamp) -> Option<Progress> {
         if !self.has_long_transfer(now) {
             self.peers.end_session();
             self.is_changed = true;
+        } else if self.entries.values().next().is_some_and(|entry| self.has_slack(entry, now)) {
+            self.peers.reset_position();
+            return None;
         }
         self.peers.create_progress(self.in_flight_bytes, self.compute_needed_rate(now))
     }
@@ -176,11 +206,11 @@ impl Window {
     /// Records the progress of the other clients on the link, by their ids.
     pub(super) fn record_peers(&mut self, peers: &BTreeMap<u64, Progress>, now: Timestamp) {
         if self.has_long_transfer(now) {
-            let had_lead = self.peers.count_lead_bytes() > 0.0;
+            let had_peers = self.peers.count_clients() > 1.0;
             let own_state =
                 (self.in_flight_bytes, self.rate.bytes_per_second(), self.compute_needed_rate(now));
             self.peers.record_peers(peers, own_state, now);
-            self.is_changed |= !peers.is_empty() || had_lead;
+            self.is_changed |= !peers.is_empty() || had_peers;
         }
     }
 
@@ -253,7 +283,7 @@ impl Window {
         let rank = self.waiting_calls.first().filter(|_| self.is_changed)?;
         let entry = &self.entries[rank];
         let total_bytes = self.in_flight_bytes + entry.demand.waiting_count * entry.transfer.block_bytes;
-        let limit = self.compute_limit(entry, now).min(self.compute_overload_limit(entry, now));
+        let limit = self.compute_limit(entry, now).min(self.compute_total_limit(entry, now));
         let grant = if total_bytes as f64 + self.peers.count_lead_bytes() <= limit {
             Some((rank.1, entry.demand.waiting_count))
         } else if now < self.scan_delay.1 && self.in_flight_bytes > self.scan_delay.0 / 2 {
@@ -280,8 +310,8 @@ impl Window {
             if entry.demand.waiting_count == 0 {
                 continue;
             }
-            let overload_room = self.compute_overload_limit(entry, now) - self.in_flight_bytes as f64;
-            let max_count = (overload_room / entry.transfer.block_bytes as f64) as usize;
+            let total_room = self.compute_total_limit(entry, now) - self.in_flight_bytes as f64;
+            let max_count = (total_room / entry.transfer.block_bytes as f64) as usize;
             if max_count == 0 || late_chains.contains(&entry.first_call) {
                 late_chains.insert(entry.first_call);
                 continue;
@@ -303,12 +333,16 @@ impl Window {
         None
     }
 
-    /// Returns the payload of all calls, later ones included, up to which `entry` may request blocks.
+    /// Returns the payload of all calls, later ones included, up to which `entry` may request blocks. It is 0 while
+    /// `entry` yields.
     ///
     /// In an *overload*, the link cannot carry the remaining payload by the last waiting call's deadline. The first
     /// call is then always about to expire, so an old call requests only blocks that will arrive. The last one has no
     /// such limit, so a rate that is too low never leaves the link idle.
-    fn compute_overload_limit(&self, entry: &Entry, now: Timestamp) -> f64 {
+    fn compute_total_limit(&self, entry: &Entry, now: Timestamp) -> f64 {
+        if self.is_yielding(entry, now) {
+            return 0.0;
+        }
         let (deadline, rate) = (entry.transfer.deadline, self.rate.bytes_per_second());
         let remaining_time = deadline.duration_since(now);
         let is_old = now.duration_since(entry.added_at) >= remaining_time;
