@@ -61,5 +61,6 @@ The incoming queue reached 2.0 to 2.4 s, and the longest restore from 5 s after 
 - Restores still stall for up to 7 s after the fault, and at times later, against about 60 ms from 5 s after a crash. In the runs whose logs were read, the node stated its first limit only 3 to 7 s after the fault.
 - **Nothing bounds the incoming queue.** Pulls keep it at up to 2.3 s, and uploads add to that. Blocks larger than 32 KiB were not measured.
 - Heartbeats are sequential, so a lasting delay of over 2.7 s, or a single one of over 4.5 s, still ends the epoch.
+- The expected failures are `link_of_250_kilobytes_per_second_stalls_restores_no_longer_than_a_paused_node` in the simulation, and `node_keeps_its_epoch_behind_a_queue_of_three_seconds` on the membership state machine.
 - A node reports a store that is silent on all connections as unreachable after 4.5 s, instead of 1 s with etcd and 2.5 s with the coordinator.
 - A transaction that an election has lost is repeated up to 0.2 s later than before, because the pause after an error now follows the new connection.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use kvfence_client::{Identity, KeyChain, Operation};
-use kvfence_simulation::{Fault, Link, Settings, Workload, World};
+use kvfence_simulation::{Fault, HostId, Link, Settings, Workload, World};
 use support::{Cluster, HOUR, SECOND};
 
 const WORKLOAD: Workload =
@@ -157,4 +157,41 @@ fn slow_link_of_one_client_costs_another_one_no_hit() {
         assert_eq!(count_hits(world, group, Operation::Lookup), BLOCK_COUNT);
     }
     assert!(world.take_event_counts().contains_key("link notices"));
+}
+
+/// Returns the longest restore of twelve clients that starts within 10 s after `create_fault` on one of nine nodes.
+fn measure_longest_restore(seed: u64, create_fault: impl Fn(HostId) -> Fault) -> Duration {
+    let settings = Settings { client_count: 0, memory: ByteSize::mib(64), ..Settings::new(9) };
+    let mut cluster = Cluster::start(seed, settings);
+    let (world, host) = (&mut cluster.world, cluster.hosts[0]);
+    let (block_bytes, call_interval) = (32 << 10, Duration::from_millis(300));
+    let workload = Workload {
+        block_bytes,
+        call_interval,
+        prompt_count: 60,
+        prompt_blocks: (24, 24),
+        timeout: SECOND,
+        ..WORKLOAD
+    };
+    let group = world.add_clients(12, workload);
+    world.prefill_prompts(group);
+    world.run_for(3 * SECOND);
+    world.inject_fault(create_fault(host));
+    world.run_for(10 * SECOND);
+    let restores = world.get_records(group).iter().filter(|record| !record.is_store);
+    restores.map(|record| record.latency).max().unwrap()
+}
+
+/// See `journal/incoming-queue.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn link_of_250_kilobytes_per_second_stalls_restores_no_longer_than_a_paused_node() {
+    const MAX_STALL: Duration = Duration::from_millis(300);
+    let control = measure_longest_restore(0, |host| Fault::Pause(host, HOUR));
+    assert!(control <= MAX_STALL, "{control:?}");
+    let latency = measure_longest_restore(0, |host| Fault::SetLink(host, Link::from_gigabits(0.002)));
+    assert!(
+        latency <= MAX_STALL,
+        "known issue: a node that still sends has not stalled; a restore took {latency:?}"
+    );
 }

@@ -58,3 +58,25 @@ fn store_error_restarts_the_wait_for_a_predecessor() {
     let duration = cluster.wait_until(SECOND * 9, |cluster| cluster.nodes[index].lease.is_some());
     assert!(duration > SECOND * 6, "{duration:?}");
 }
+
+/// Returns whether a node has the same epoch after each of its results was late by `milliseconds` for 30 s.
+fn keeps_epoch_with_result_delay(milliseconds: u64) -> bool {
+    let mut cluster = Cluster::create_new().start(3);
+    let epoch = cluster.nodes[0].lease.unwrap().epoch;
+    cluster.nodes[0].result_delay = Duration::from_millis(milliseconds);
+    cluster.run_for(SECOND * 30);
+    cluster.nodes[0].result_delay = Duration::ZERO;
+    cluster.run_for(SECOND * 10);
+    cluster.list_serving_epochs().contains(&epoch)
+}
+
+/// Each result arrives within the lease that it renews. See `journal/incoming-queue.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn node_keeps_its_epoch_behind_a_queue_of_three_seconds() {
+    assert!(keeps_epoch_with_result_delay(2500));
+    assert!(
+        keeps_epoch_with_result_delay(3000),
+        "known issue: a heartbeat waits for the previous one's result"
+    );
+}
