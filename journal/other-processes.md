@@ -64,3 +64,8 @@ The three restores beside a stopped process ended before their deadline; see the
 
 `overload_ends_prefixes_early_and_the_cluster_recovers` runs on the virtual clock, and two runs of its seed gave equal figures. Its p99 is the 290 ms after which a client gives up on a busy node, plus a transfer.
 Any change of the code draws a new sample: on e0d23506, the seeds 1 to 3 give 328, 330 and 322 ms against the limit of 333. Without peers, four seeds gave 314 to 329 ms.
+
+## A false alarm of the checker
+
+The changed timing made seed 185 of the schedules with restarts report a `FalseMiss`. Two of three nodes had been removed, and a restore of the store brought their records back. For half a second the third one
+still served the ring without them. The checker expected hits from the removed epochs, which `AcceptedAfterRemoval` forbids. Their copies now count as lost.

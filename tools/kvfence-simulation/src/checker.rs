@@ -389,8 +389,8 @@ impl Checker {
     /// Records that the store's contents were replaced by those with `ring`, which is empty after a wipe. A removed
     /// epoch stays removed.
     pub fn observe_store_loss(&mut self, ring: Ring, now: Duration) {
-        let is_removed = |epoch: &Epoch| self.epochs.get(epoch).is_some_and(|history| history.is_removed);
-        self.counters.restored_removed_epoch_count += list_epochs(&ring).filter(is_removed).count() as u64;
+        let removed_count = list_epochs(&ring).filter(|&epoch| self.is_removed(epoch)).count();
+        self.counters.restored_removed_epoch_count += removed_count as u64;
         self.opened_generations.insert(ring.version.generation);
         (self.ring, self.blocks_lost_at) = (ring, now);
     }
@@ -409,6 +409,11 @@ impl Checker {
                 .epochs
                 .iter()
                 .any(|(epoch, history)| may_have_served(history) && !self.ring.contains_epoch(epoch))
+    }
+
+    /// Whether the record of `epoch` was deleted, even if a restore has undone that. No client may accept its blocks.
+    pub fn is_removed(&self, epoch: Epoch) -> bool {
+        self.epochs.get(&epoch).is_some_and(|history| history.is_removed)
     }
 
     /// Whether a node committed the put of `payload` before `time`.

@@ -67,6 +67,7 @@ impl Node {
         };
         // A clock that stops later revives expired blocks when it is read during the freeze.
         !context.checker.has_frozen_clock(store.epoch())
+            && !context.checker.is_removed(store.epoch())
             && !ring.version.has_newer_members(&self.state.get_ring().version)
             && !self.state.get_move_progress().is_scan_pending
             && store
