@@ -52,6 +52,8 @@ Cut restores with the seeds 401, 402 and 403, alternately. Each run has four nod
 
 The three restores beside a stopped process ended before their deadline; see the last limit. With the node's change alone, 0 of 720 were cut, on four networks.
 
+`links --engine-link 10MiB,40MiB` with the [documented options](../docs/performance.md#the-engines-own-link) had shares of 0.82 to 1.00 before and after, in three alternating runs. One run of e0d23506 ended early, on an incomplete store.
+
 ## Limits
 
 - The long call requests its first window before its first exchange, and requests are never taken back. Here that is about 0.2 s of the link.
