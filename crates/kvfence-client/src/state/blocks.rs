@@ -65,6 +65,8 @@ pub(super) struct Blocks {
     /// Only the blocks before this index may be transferred. It last advanced at `granted_at`.
     frontier: usize,
     granted_at: Timestamp,
+    /// By run, the first block that waits for a stalled node. The frontier stays before it.
+    suspended_runs: BTreeMap<usize, usize>,
     /// The unreleased blocks before the frontier.
     in_flight_count: usize,
     /// See [`Demand`].
@@ -101,6 +103,7 @@ impl Blocks {
             settled_count: 0,
             frontier: 0,
             granted_at: request.started_at,
+            suspended_runs: BTreeMap::new(),
             in_flight_count: 0,
             skipped_count: 0,
             node_delay: Duration::ZERO,
@@ -273,7 +276,25 @@ impl Blocks {
     }
 
     pub(super) fn pop_changed_run(&mut self) -> Option<usize> {
-        self.changed_runs.pop_first()
+        self.changed_runs.pop_first().inspect(|run_index| _ = self.suspended_runs.remove(run_index))
+    }
+
+    /// Leaves the window of block `index` and the later ones to other calls, until the next decision on its run.
+    pub(super) fn suspend_block(&mut self, index: usize) {
+        self.suspended_runs.insert(self.find_run(index), index);
+        let frontier = self.frontier.min(index);
+        self.in_flight_count -=
+            self.blocks[frontier..self.frontier].iter().filter(|block| !block.is_released).count();
+        self.frontier = frontier;
+    }
+
+    /// Returns the blocks of the chain that may still extend the prefix, those of later slices included.
+    pub(super) fn count_remaining_blocks(&mut self) -> usize {
+        let index = self.count_settled_blocks();
+        match self.needed_count < self.len() {
+            true => self.needed_count.saturating_sub(index),
+            false => self.request.keys.to_parts().0.len() - self.get_position(index),
+        }
     }
 
     /// Settles block `index`. A settled block never changes.
@@ -333,7 +354,12 @@ impl Blocks {
     }
 
     fn find_frontier_limit(&mut self) -> usize {
-        self.needed_count.min(self.count_settled_blocks() + HORIZON_BLOCKS)
+        let end = self
+            .suspended_runs
+            .values()
+            .next()
+            .map_or(self.needed_count, |&index| index.min(self.needed_count));
+        end.min(self.count_settled_blocks() + HORIZON_BLOCKS)
     }
 
     /// Moves the frontier over `block_count` unreleased blocks, and marks their runs for a decision.

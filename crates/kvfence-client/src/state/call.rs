@@ -87,7 +87,9 @@ impl Call {
         if let Some(window) = context.find_window(self.blocks().request().operation) {
             window.remove_call(id, now);
         }
-        context.ring_waiters.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
+        for waiters in [&mut context.ring_waiters, &mut context.stall_waiters] {
+            waiters.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
+        }
         self.blocks_mut().assign_owners(&context.view);
         match self {
             Self::Restore(restore) => restore.finish(reason, context),

@@ -12,7 +12,7 @@ use super::action::{Action, CallId, NodeId, Notice, Settings};
 use super::health::{CircuitBreaker, Health};
 use super::pool::{ConnectionPool, Pending};
 use super::ring::{Discovery, RingHistory, View};
-use super::timers::Timers;
+use super::timers::{Timer, Timers};
 use super::window::{Rank, Window};
 use crate::outcome::{Operation, Reason};
 
@@ -68,6 +68,8 @@ pub(super) struct Context {
     pub(super) upload_window: Window,
     /// The runs that continue when the ring changes, or its refresh ends.
     pub(super) ring_waiters: BTreeSet<RunId>,
+    /// The reads' runs that continue when a stalled node answers or fails, the ring changes or [`Timer::StallWait`] fires.
+    pub(super) stall_waiters: BTreeSet<RunId>,
     /// The stores' runs that are before their frontiers, and wait for a node's reserved memory to be committed.
     /// Each is named by its call's rank in the window and its index, so that a node keeps the window's order.
     pub(super) upload_waiters: BTreeMap<NodeId, BTreeSet<(Rank, usize)>>,
@@ -88,6 +90,7 @@ impl Context {
             download_window: Window::default(),
             upload_window: Window::default(),
             ring_waiters: BTreeSet::new(),
+            stall_waiters: BTreeSet::new(),
             upload_waiters: BTreeMap::new(),
             actions: VecDeque::new(),
             settings,
@@ -144,6 +147,12 @@ impl Context {
             self.ring_waiters.insert(run);
         }
         expects_ring
+    }
+
+    /// Lets `run` wait for a stalled node, at most until `end_time`.
+    pub(super) fn wait_for_stalled_node(&mut self, run: RunId, end_time: Timestamp) {
+        self.stall_waiters.insert(run);
+        self.timers.limit_time(Timer::StallWait, end_time);
     }
 
     /// Changes the node's breaker, and reports if that opens or closes it.

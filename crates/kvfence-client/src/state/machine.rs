@@ -24,7 +24,7 @@ use rand::{Rng, SeedableRng};
 use super::action::{Action, CallId, CallRequest, ConnectionId, NodeId, Settings};
 use super::blocks::Concurrency;
 use super::call::Call;
-use super::context::{Context, Failure, Recovery};
+use super::context::{Context, Failure, Recovery, RunId};
 use super::health::BreakerAction;
 use super::pool::{AwaitedBlocks, Pending};
 use super::reports::{CallerReport, Reports};
@@ -108,6 +108,7 @@ impl State {
             && self.changed_calls.is_empty()
             && self.deferred_calls.is_empty()
             && self.context.ring_waiters.is_empty()
+            && self.context.stall_waiters.is_empty()
             && self.context.upload_waiters.is_empty()
             && self.context.download_window.is_empty()
             && self.context.upload_window.is_empty()
@@ -272,6 +273,7 @@ impl State {
                 Some(BreakerAction::Reconnect) => pool.close_node_connections(node, Reason::NodeStalled),
                 None => {}
             },
+            Timer::StallWait => self.wake_stall_waiters(),
             Timer::Connect(node) => pool.handle_timeout(node),
             Timer::SlowLink(node) => self.context.update_breaker(node, |breaker| breaker.handle_slow_link()),
             Timer::Links => self.check_links(),
@@ -304,6 +306,19 @@ impl State {
                 update(store, context);
             }
         });
+    }
+
+    /// Asks for a decision on each of `runs`.
+    fn wake_runs(&mut self, runs: BTreeSet<RunId>) {
+        for (id, run_index) in runs {
+            self.update_call(id, |call, _| call.blocks_mut().mark_run_changed(run_index));
+        }
+    }
+
+    fn wake_stall_waiters(&mut self) {
+        self.context.timers.set_time(Timer::StallWait, None);
+        let runs = std::mem::take(&mut self.context.stall_waiters);
+        self.wake_runs(runs);
     }
 
     /// Handles the loss or the rejection of the requests that `blocks` wait for.

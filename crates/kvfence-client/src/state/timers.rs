@@ -14,6 +14,8 @@ pub(super) enum Timer {
     Ages(CallId),
     /// A store asks again the targets that had an older ring.
     Reserve(CallId),
+    /// The first of the reads that wait for stalled nodes gives up.
+    StallWait,
     /// The node's circuit breaker sends a ping, or gives up on one.
     Breaker(NodeId),
     /// The node is checked for a connection with the current credential, which carries its announcements.
@@ -45,6 +47,11 @@ impl Timers {
             previous_time.into_iter().for_each(|time| _ = self.queue.remove(&(time, timer)));
             self.queue.extend(time.map(|time| (time, timer)));
         }
+    }
+
+    /// Lets `timer` fire at `time` at the latest.
+    pub(super) fn limit_time(&mut self, timer: Timer, time: Timestamp) {
+        self.set_time(timer, Some(self.times.get(&timer).map_or(time, |&other| other.min(time))));
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {

@@ -60,6 +60,15 @@ impl Cause {
     }
 }
 
+/// The stall that has opened a breaker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::state) struct Stall {
+    /// When the node had been silent for the stall timeout.
+    pub(in crate::state) detected_at: Timestamp,
+    /// When the node answered a ping again.
+    pub(in crate::state) ended_at: Option<Timestamp>,
+}
+
 /// What a breaker's timer asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::state) enum BreakerAction {
@@ -90,12 +99,30 @@ pub(in crate::state) struct CircuitBreaker {
     contradictions: Option<(Timestamp, u32)>,
     hold_time: Duration,
     closed_at: Option<Timestamp>,
+    stall: Option<Stall>,
 }
 
 impl CircuitBreaker {
     /// `None` while the breaker is closed.
     pub(in crate::state) fn cause(&self) -> Option<Cause> {
         self.cause.or(self.has_slow_link.then_some(Cause::SlowLink))
+    }
+
+    /// Returns the node's last stall, if the breaker is open for that alone. Pings are late for a while after one.
+    pub(in crate::state) fn find_stall(&self, now: Timestamp) -> Option<Stall> {
+        self.stall.filter(|stall| match self.cause {
+            _ if self.has_slow_link => false,
+            Some(Cause::Unreachable(Reason::NodeStalled) | Cause::Degraded(Verdict::Passed)) => true,
+            Some(Cause::Degraded(Verdict::Late)) => {
+                stall.ended_at.is_some_and(|time| now < time + SUSTAINED_TIME)
+            }
+            _ => false,
+        })
+    }
+
+    /// Records that the breaker has just opened for silence.
+    pub(in crate::state) fn record_stall(&mut self, now: Timestamp) {
+        self.stall = Some(Stall { detected_at: now, ended_at: None });
     }
 
     /// Keeps the breaker open until [`Self::handle_link_recovery`]. The link explains the earlier stalls and those until
@@ -157,7 +184,7 @@ impl CircuitBreaker {
     /// Opens the breaker at once.
     pub(in crate::state) fn handle_no_lease(&mut self, now: Timestamp) {
         // A lease proves the recovery, so this neither has a hold time nor raises the next one.
-        (self.cause, self.contradictions) = (Some(Cause::Degraded(Verdict::NoLease)), None);
+        (self.cause, self.contradictions, self.stall) = (Some(Cause::Degraded(Verdict::NoLease)), None, None);
         if self.ping == Ping::Unneeded {
             self.ping = Ping::Due(now + SUSTAINED_TIME);
         }
@@ -185,6 +212,7 @@ impl CircuitBreaker {
         ping_interval: Duration,
         now: Timestamp,
     ) {
+        self.stall.iter_mut().for_each(|stall| _ = stall.ended_at.get_or_insert(now));
         if verdict == Verdict::NoLease {
             (self.ping, self.timeout_count) = (Ping::Unneeded, 0);
             return self.handle_no_lease(now);
@@ -226,6 +254,7 @@ impl CircuitBreaker {
 
     fn open(&mut self, cause: Cause, now: Timestamp) {
         self.contradictions = None;
+        self.stall.take_if(|stall| self.cause.is_none() || stall.ended_at.is_some());
         if self.cause.replace(cause).is_none() && !self.has_slow_link {
             let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);
             self.hold_time =

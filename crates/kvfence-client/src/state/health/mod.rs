@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baseline::Baseline;
-pub(super) use breaker::{BreakerAction, Cause, CircuitBreaker, Verdict};
+pub(super) use breaker::{BreakerAction, Cause, CircuitBreaker, Stall, Verdict};
 use kvfence_core::message::Commit;
 use kvfence_core::time::Timestamp;
 use links::Links;
@@ -97,6 +97,11 @@ impl Health {
             Cause::Unreachable(reason) => Some(reason),
             Cause::Degraded(_) | Cause::SlowLink => None,
         }
+    }
+
+    /// See [`CircuitBreaker::find_stall`]. There is none in an overload, which calls must not prolong.
+    pub(super) fn find_stall(&self, id: NodeId, now: Timestamp) -> Option<Stall> {
+        self.nodes.get(&id)?.breaker.find_stall(now).filter(|_| !self.is_overloaded(now))
     }
 
     /// See [`OverloadDetector::is_overloaded`].

@@ -78,7 +78,8 @@ impl State {
                 if state.context.pool.record_stall(node) {
                     state.context.update_breaker(node, |breaker| breaker.handle_lost_ping(now));
                 }
-                return state.mark_unreachable(node, Reason::NodeStalled);
+                state.mark_unreachable(node, Reason::NodeStalled);
+                return state.context.update_breaker(node, |breaker| breaker.record_stall(now));
             }
             state.context.pool.watch_connection(id);
             state.review_gets(id);
@@ -148,7 +149,11 @@ impl State {
         let (now, Some(retry_at)) = (self.context.now, self.context.pool.find_next_connect_time(node)) else {
             return;
         };
+        let had_stalled = self.context.health.find_failure(node) == Some(Reason::NodeStalled);
         self.context.update_breaker(node, |breaker| breaker.handle_unreachable(reason, retry_at, now));
+        if had_stalled {
+            self.wake_stall_waiters();
+        }
         let blocks = self.context.pool.abandon_calls(node, reason);
         self.fail_requests(blocks, Failure::new(node, reason, Recovery::Repeat));
     }

@@ -338,6 +338,9 @@ impl State {
             breaker.handle_pong(verdict, may_close, ping_interval, now)
         });
         self.context.pool.watch_stalled_connections(node);
+        if matches!(previous_cause, Some(Cause::Unreachable(_))) {
+            self.wake_stall_waiters();
+        }
         // A node whose clock stood still may not know of its removal, so another one is asked during the hold time.
         let is_holding = |cause| matches!(cause, Some(Cause::Degraded(Verdict::Passed)));
         if !is_holding(previous_cause)

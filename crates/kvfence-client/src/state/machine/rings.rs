@@ -93,6 +93,7 @@ impl State {
             }
         }
         self.wake_ring_waiters();
+        self.wake_stall_waiters();
         self.context.notify(Notice::RingChanged);
         self.confirming_nodes.clear();
         let connection = self.search_nodes(Self::find_confirming_connection);
@@ -100,9 +101,8 @@ impl State {
     }
 
     fn wake_ring_waiters(&mut self) {
-        for (id, run_index) in std::mem::take(&mut self.context.ring_waiters) {
-            self.update_call(id, |call, _| call.blocks_mut().mark_run_changed(run_index));
-        }
+        let runs = std::mem::take(&mut self.context.ring_waiters);
+        self.wake_runs(runs);
     }
 
     /// Handles the ring version in a reply of `node`.

@@ -10,6 +10,7 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::location::Placement;
 use kvfence_core::ring::MemberState;
 
+use super::stalls::{StallDecision, decide_on_stall};
 use super::steps::{ReadBlocks, ReadStep};
 use crate::outcome::Reason;
 use crate::state::action::NodeId;
@@ -109,7 +110,21 @@ impl Answers {
         if !usable_nodes.is_empty() {
             return Some(Query::Candidates(usable_nodes));
         }
-        if !(self.has_newer_ring && context.wait_for_ring((blocks.call(), blocks.find_run(first)))) {
+        let mut stalled_node = None;
+        for &node in unanswered_nodes.iter().filter(|node| !self.failures.contains_key(node)) {
+            match decide_on_stall(node, blocks, context) {
+                StallDecision::Ask if context.find_failure(node).is_none() => {
+                    return Some(Query::Candidates(vec![node]));
+                }
+                StallDecision::WaitUntil(end_time) => _ = stalled_node.get_or_insert((node, end_time)),
+                _ => {}
+            }
+        }
+        if let Some((node, end_time)) = stalled_node {
+            blocks.set_node(first, node, &context.view);
+            blocks.suspend_block(first);
+            context.wait_for_stalled_node((blocks.call(), blocks.find_run(first)), end_time);
+        } else if !(self.has_newer_ring && context.wait_for_ring((blocks.call(), blocks.find_run(first)))) {
             self.settle_blocks(indexes, !unanswered_nodes.is_empty(), blocks, context);
         }
         None

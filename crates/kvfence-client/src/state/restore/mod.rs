@@ -9,6 +9,7 @@
 mod fetcher;
 mod locator;
 mod redirects;
+mod stalls;
 mod steps;
 
 use std::time::Duration;
