@@ -123,6 +123,9 @@ pub struct LinksOptions {
     /// A measured request delays its store by this time for each block that it missed, such as 12ms
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_short_duration, help_heading = "Measurements")]
     pub(super) compute_time_per_block: Duration,
+    /// Timeout of each call, except with a trace
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = parse_short_duration, help_heading = "Measurements")]
+    pub(super) deadline: Duration,
     /// Also time single restores on idle links
     #[arg(long, help_heading = "Measurements")]
     pub(super) idle: bool,

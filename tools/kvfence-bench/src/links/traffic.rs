@@ -38,6 +38,7 @@ const FILL_FACTOR: f64 = 1.2;
 pub fn build_parameters(workload: Workload, options: &LinksOptions, seed: u64) -> Tellwick {
     let mut parameters = Tellwick::new(options.get_scale(), seed);
     parameters.client_count = options.count_clients();
+    parameters.deadline = options.deadline;
     parameters.prompt_count = options.prompts.unwrap_or(parameters.prompt_count);
     let create_level = |(fanout, block_counts)| PrefixLevel { fanout, block_counts };
     match workload {
