@@ -350,13 +350,12 @@ fn slow_or_paused_node_leaves_the_window_to_calls_for_other_nodes() {
     }
 }
 
-/// The lookup meets the silence, so the node's breaker opens while the store is sending blocks there.
-#[test]
-fn cut_store_repeats_the_uploads_that_a_stall_has_ended_before_later_blocks() {
+/// Cuts a node off `delay` after the store's first commit there. A lookup meets the silence, which opens the node's breaker.
+fn check_store_beside_stall(delay: Duration) {
     let link = Link::from_gigabits(6.25);
     let mut fixture = Fixture::start(0, 10 * MIB, link);
     let [lookup_keys, keys] =
-        [(Restore, 0), (Store, 1)].map(|(operation, index)| fixture.prepare_chain(operation, index, 256));
+        [(Restore, 0), (Store, 1)].map(|(operation, index)| fixture.prepare_chain(operation, index, 1024));
     let counts = Vec::from_iter(
         fixture.cluster.hosts.iter().map(|&host| (host, fixture.cluster.world.count_blocks(host))),
     );
@@ -365,12 +364,23 @@ fn cut_store_repeats_the_uploads_that_a_stall_has_ended_before_later_blocks() {
     fixture.start_call(Store, &keys, 2 * SECOND);
     fixture.cluster.world.run_until(SECOND, |world| find_receiver(world).is_some()).unwrap();
     let &(host, _) = find_receiver(&fixture.cluster.world).unwrap();
-    fixture.cluster.world.inject_fault(Fault::Pause(host, 300 * MILLISECOND));
+    fixture.cluster.world.run_for(delay);
+    fixture.cluster.world.inject_fault(Fault::Isolate(vec![host], 400 * MILLISECOND));
     fixture.cluster.world.start_call_with(fixture.client, (Lookup, lookup_keys), SECOND, true);
     let stored_count = fixture.wait_for_calls(2)[0].successful_blocks;
     fixture.cluster.world.run_for(SECOND);
     let prefix = fixture.cluster.world.run_call(fixture.writer, Lookup, keys).successful_blocks;
-    assert!((100..256).contains(&stored_count) && prefix + 4 >= stored_count, "{prefix} of {stored_count}");
+    assert_eq!(fixture.cluster.world.take_event_counts().get("breakers opened for silent nodes"), Some(&1));
+    assert!(
+        (100..1024).contains(&stored_count) && prefix + 4 >= stored_count,
+        "{delay:?}: {prefix} of {stored_count}"
+    );
+}
+
+/// Some of the cutoffs begin within an upload, and the others between two.
+#[test]
+fn cut_store_repeats_the_uploads_that_a_stall_has_ended_before_later_blocks() {
+    (0..6).for_each(|step| check_store_beside_stall(step * 9 * MILLISECOND));
 }
 
 #[test]
