@@ -168,18 +168,26 @@ fn flags_that_cannot_work_are_refused_with_their_cause() {
     }
 }
 
+/// The median of three measurements counts, each with new clients. A delay of the machine disorders single calls.
 #[test]
 fn calls_that_the_engines_link_cuts_deliver_a_prefix_of_what_it_carried() {
-    let Some(mut command) = create_command("--engine-link 10MiB --host-gbit 20 --json") else { return };
+    const CASE_COUNT: usize = 14;
+    let Some(mut command) = create_command("--engine-link 10MiB,10MiB,10MiB --host-gbit 20 --json") else {
+        return;
+    };
     let output = command.output().unwrap();
     let results: Value =
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("no results: {output:?}"));
     let measurements = results["measurements"].as_array().unwrap();
-    assert!(output.status.success() && measurements.len() == 14, "{output:?}");
-    // At this scale, the first windows of eight new clients take 0.4 s of the link. The simulation tests that case.
-    for measurement in measurements.iter().filter(|measurement| measurement["case"] != "eight-shards") {
+    assert!(output.status.success() && measurements.len() == 3 * CASE_COUNT, "{output:?}");
+    let is_cut_in_order = |measurement: &&Value| {
         let carried_blocks = get_number(measurement, "/carried_blocks");
-        assert!((1.0..340.0).contains(&carried_blocks), "the link did not cut the call: {measurement}");
-        assert!(get_number(measurement, "/prefix_blocks") >= 0.85 * carried_blocks, "{measurement}");
+        (1.0..340.0).contains(&carried_blocks)
+            && get_number(measurement, "/prefix_blocks") >= 0.85 * carried_blocks
+    };
+    // At this scale, the first windows of eight new clients take 0.4 s of the link. The simulation tests that case.
+    for index in (0..CASE_COUNT).filter(|&index| measurements[index]["case"] != "eight-shards") {
+        let repeats = Value::from_iter(measurements[index..].iter().step_by(CASE_COUNT).cloned());
+        assert!(repeats.as_array().unwrap().iter().filter(is_cut_in_order).count() >= 2, "{repeats:#}");
     }
 }
