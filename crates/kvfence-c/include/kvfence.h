@@ -179,7 +179,7 @@ typedef struct KvfenceClientOptions {
   // A size or `KVFENCE_HOST_CACHE_OFF`. The default is `KVFENCE_HOST_CACHE`, or else a 32nd of the memory, at most
   // 16 GiB.
   int64_t host_cache_bytes;
-  // The longest that a read waits for a node that sends nothing. The default is 200 ms.
+  // The silence of a node after which a read tries a substitute. The default is 200 ms.
   uint64_t stall_timeout_us;
   // The number of I/O threads. The default is one for each core, at most 32.
   size_t thread_count;

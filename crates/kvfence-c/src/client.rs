@@ -50,7 +50,7 @@ pub struct KvfenceClientOptions {
     /// A size or `KVFENCE_HOST_CACHE_OFF`. The default is `KVFENCE_HOST_CACHE`, or else a 32nd of the memory, at most
     /// 16 GiB.
     pub host_cache_bytes: i64,
-    /// The longest that a read waits for a node that sends nothing. The default is 200 ms.
+    /// The silence of a node after which a read tries a substitute. The default is 200 ms.
     pub stall_timeout_us: u64,
     /// The number of I/O threads. The default is one for each core, at most 32.
     pub thread_count: usize,

@@ -23,7 +23,8 @@ pub struct ClientConfig {
     /// The most connections that one call uses for one node. By default a client has about one
     /// connection for each I/O thread, and at least one for each node.
     pub connections_per_node: Option<usize>,
-    /// The longest that a read waits for a node that sends nothing, before the node's circuit breaker opens.
+    /// The silence of a node after which its circuit breaker opens, and a read tries the other candidates. If they lack
+    /// the block, a read with a timeout of over 1 s may wait longer: this time, but at most 200 ms, for each second.
     pub stall_timeout: Duration,
     /// The size of the host cache; 0 turns it off. `None` selects `KVFENCE_HOST_CACHE`, or else a 32nd of the
     /// memory, at most 16 GiB.

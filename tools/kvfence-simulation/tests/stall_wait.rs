@@ -118,7 +118,7 @@ fn long_pause_delays_reads_only_for_a_fifth_of_their_timeout_from_its_start() {
 
 #[test]
 fn read_waits_no_longer_than_its_tokens_take_to_compute() {
-    for (block_count, latency_ms) in [(4, 200..250), (32, 780..880)] {
+    for (block_count, latency_ms) in [(8, 200..250), (64, 780..880)] {
         let mut fixture = Fixture::start();
         fixture.pause_node(20 * SECOND);
         fixture.start_call(Restore, derive_keys(0, block_count), LONG_TIMEOUT);

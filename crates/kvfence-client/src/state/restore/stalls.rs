@@ -1,6 +1,6 @@
 //! Decides whether a read waits for a stalled node whose blocks no other candidate has.
 //!
-//! The node's breaker has opened by then, so other calls and all stores avoid it. The wait is counted from the start of the
+//! The node's breaker has opened by then, so stores and the reads that cannot wait avoid it. The wait is counted from the start of the
 //! stall, so a long one delays only the calls of its first moments. `journal/stall-wait.md` has the measurements.
 
 use std::time::Duration;
@@ -14,8 +14,9 @@ use crate::state::health::Stall;
 
 /// A read waits at most this share of its remaining time, which leaves the rest for the transfer.
 const MAX_TIME_SHARE: f64 = 0.2;
-/// What the engine is assumed to spend on a token that is not restored. A longer wait would cost more than it saves.
-const COMPUTE_TIME_PER_TOKEN: Duration = Duration::from_micros(100);
+/// What the engine is assumed to spend on a token that is not restored, as in the reference deployment. A longer wait
+/// would cost more than it saves.
+const COMPUTE_TIME_PER_TOKEN: Duration = Duration::from_micros(50);
 
 /// What a read does about a candidate whose breaker is open.
 #[derive(Clone, Copy, PartialEq, Eq)]
