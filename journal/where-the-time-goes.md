@@ -119,6 +119,6 @@ The median restore is 2.7 times its limit on nearly idle links, and the slowest 
 
 - **One connection carries 0.13 to 0.28 GB/s here** (iperf3 between two idle machines), and some 0.01. A run of 16 MiB waits for one connection, and a restore for its slowest run.
 - **A node whose virtual machine is silent for 200 ms ends the prefix,** although the timeout is 8 s. So does a wait of a quarter of the timeout. memcached waits instead, which gives it more hits and a longer tail.
-  With real prefill times, waiting is usually cheaper. A stall timeout that grows with the call's timeout was not tried.
+  With real prefill times, waiting is usually cheaper. Reads [now wait](stall-wait.md) for a silent node.
 - **A node's estimate of its link is still low:** 0.17 GB/s on average, against 0.50 with iperf3. Three slow hosts look like a slow link.
 - These machines cannot carry the peak of 63 GB/s, and one machine with 32 cores [carries 52 to 54](cpu-limits.md). The full load at full size has not run anywhere.

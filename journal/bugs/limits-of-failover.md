@@ -26,7 +26,7 @@ The manual states that a read gives up on a node after 200 ms of silence, and `l
 Until 300 ms, N sends nothing in either run, so every other process receives the same messages and acts the same. In B the restore must have ended by then, without the block. So it has in A.
 No ping, peer or second connection helps, because each would have to hear from N.
 
-Only the promise could change: a call with time left and no other copy could wait until its deadline. A short pause would then cost no recomputation, but a long one would hold each client's
+Calls with longer timeouts [now wait](../stall-wait.md). For one of 1 s, only the promise could change: a call with time left and no other copy could wait until its deadline. A short pause would then cost no recomputation, but a long one would hold each client's
 first call for its whole timeout before the same recomputation. `stall_timeout` already makes that choice, and setting it to the calls' timeout gives the other one.
 [The independent check](../link-check.md#the-proof-on-delays-of-300-ms) found no design that keeps both, and notes that the proof does not cover delays from 200 to 300 ms.
 
