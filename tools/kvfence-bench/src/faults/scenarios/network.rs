@@ -141,6 +141,7 @@ pub fn corrupt_streams(harness: &mut Harness) -> Result<()> {
     harness.start_load("writer", &spec)?;
     let mean_gap_bytes = 40 * harness.settings.block_bytes;
     let (flip, cut) = (Flow::FlipBits { mean_gap_bytes }, Flow::Cut { mean_gap_bytes: 4 * mean_gap_bytes });
+    let frequent_cut = Flow::Cut { mean_gap_bytes: 4 * harness.settings.block_bytes };
     let phases = [
         (
             "flipped response bits",
@@ -154,11 +155,18 @@ pub fn corrupt_streams(harness: &mut Harness) -> Result<()> {
         (
             "cut responses and retries",
             Flow::Pass,
-            Flow::Cut { mean_gap_bytes: 4 * harness.settings.block_bytes },
+            frequent_cut,
             Event::CutConnection,
             (Operation::Restore, &[Status::Unavailable]),
         ),
-        ("cut requests", cut, Flow::Pass, Event::CutConnection, (Operation::Store, &[Status::Unknown])),
+        ("cut requests", cut, Flow::Pass, Event::CutConnection, (Operation::Store, &[Status::Committed])),
+        (
+            "cut requests and retries",
+            frequent_cut,
+            Flow::Pass,
+            Event::CutConnection,
+            (Operation::Store, &[Status::Unknown]),
+        ),
     ];
     for (description, requests, responses, event, selection) in phases {
         harness.add_note(description);
