@@ -1,6 +1,7 @@
 """Start many nodes at once on three etcd members, and print one line of figures for each phase.
 
 `start` measures the time until all nodes are ready, their idle CPU time, a replay, and the loss of a third.
+`rolling-restart` restarts ten nodes one after another, and counts the lost leases.
 `writes` stores new prompts at a fixed rate, and measures the confirmed blocks and the CPU time.
 """
 
@@ -22,6 +23,7 @@ import kvfence
 
 PROMPT_BLOCKS, NODE_BLOCKS, MIN_NODE_BYTES = 12, 64, 8 << 20
 READY_TIMEOUT_SECONDS, SETTLING_SECONDS, IDLE_SECONDS, WARMUP_SECONDS = 60, 3, 5, 5
+RESTART_COUNT = 10
 REPLAY_SECONDS, KILL_SECONDS = 27, 9
 REPLAY_FLAGS = ["--workload=tellwick", "--prompts=200", "--rate=9000", "--block-bytes=1KiB", "--seed=1"]
 REPLAY_FLAGS += ["--warmup=0", "--interval=3s", "--host-cache=0", "--json"]
@@ -53,6 +55,16 @@ class Cluster(EtcdCluster):
             time.sleep(0.5)
         print(f"ready after {time.monotonic() - self.start_time:.1f} s", end="; ")
 
+    def restart_node(self, node: Json) -> None:
+        """Drain `node`, start it again, and wait until it is ready; exit after `READY_TIMEOUT_SECONDS`."""
+        node["process"].terminate()
+        node["process"].wait(READY_TIMEOUT_SECONDS)
+        node["process"], start_time = self.start_process(node["process"].args), time.monotonic()
+        while not is_ready(node, len(self.nodes)):
+            if time.monotonic() - start_time > READY_TIMEOUT_SECONDS:
+                raise SystemExit(f"{node['address']} is not ready after {READY_TIMEOUT_SECONDS} s")
+            time.sleep(0.2)
+
     def count_epochs(self) -> int:
         lines = (line for node in self.nodes for line in fetch_metrics(node))
         return sum(int(line.split()[1]) for line in lines if line.startswith("kvfence_epochs_total "))
@@ -70,14 +82,34 @@ class Cluster(EtcdCluster):
         print("cores:", ", ".join(f"{name} {value / seconds:.2f}" for name, value in used.items()))
 
 
+def prefill_prompts(cluster: Cluster) -> list[str]:
+    """Store the prompts of `REPLAY_FLAGS`, and return the command that replays them."""
+    command = [BENCH, "replay", format_seeds(cluster.nodes), *REPLAY_FLAGS]
+    prefill_flags = ["--prefill", "--clients=2", "--duration=1s"]
+    subprocess.run([*command, *prefill_flags], stdout=subprocess.DEVNULL, check=True, timeout=60)
+    return command
+
+
+def measure_rolling_restart(cluster: Cluster, _: argparse.Namespace) -> None:
+    prefill_prompts(cluster)
+    with cluster.print_cpu_use():
+        print("seconds of each restart", end="")
+        for node in cluster.nodes[-RESTART_COUNT:]:
+            start_time = time.monotonic()
+            cluster.restart_node(node)
+            print(f" {time.monotonic() - start_time:.1f}", end="", flush=True)
+        print(end="; ")
+    node_count = len(cluster.nodes)
+    ready_count = sum(is_ready(node, node_count) for node in cluster.nodes)
+    print(f"{ready_count} of {node_count} ready; {cluster.count_epochs() - node_count} leases lost")
+
+
 def measure_start(cluster: Cluster, options: argparse.Namespace) -> None:
     time.sleep(SETTLING_SECONDS)
     with cluster.print_cpu_use():
         time.sleep(IDLE_SECONDS)
         print("idle", end=" ")
-    command = [BENCH, "replay", format_seeds(cluster.nodes), *REPLAY_FLAGS]
-    prefill_flags = ["--prefill", "--clients=2", "--duration=1s"]
-    subprocess.run([*command, *prefill_flags], stdout=subprocess.DEVNULL, check=True, timeout=60)
+    command = prefill_prompts(cluster)
     remaining_count = options.nodes - options.nodes // 3
     lost_nodes, cluster.nodes = cluster.nodes[remaining_count:], cluster.nodes[:remaining_count]
     threading.Timer(KILL_SECONDS, lambda: [node["process"].kill() for node in lost_nodes]).start()
@@ -118,7 +150,11 @@ def measure_writes(cluster: Cluster, options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    measurements = {"start": measure_start, "writes": measure_writes}
+    measurements = {
+        "start": measure_start,
+        "rolling-restart": measure_rolling_restart,
+        "writes": measure_writes,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--nodes", type=int, default=480)

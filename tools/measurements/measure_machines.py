@@ -42,7 +42,8 @@ def read_counters(interface: str, program_names: list[str]) -> Counters:
     names, values = (
         line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")
     )
-    counters["retransmissions/s"] = int(values[names.index("RetransSegs")])
+    for name, field in (("segments/s received", "InSegs"), ("retransmissions/s", "RetransSegs")):
+        counters[name] = int(values[names.index(field)])
     return counters | {"time": time.time()}
 
 
@@ -78,7 +79,7 @@ def print_summary(arguments: argparse.Namespace) -> None:
             figures = [rates[int(quantile * (len(rates) - 1))][0] for quantile in (0.5, 0.9, 1)]
             mean = sum(rate for rate, _ in rates) / len(rates)
             if figures[-1] > 0:
-                print(f"  {name:<24}" + "".join(f"{rate:9.3f}" for rate in (mean, *figures)), rates[-1][1])
+                print(f"  {name:<24}" + "".join(f" {rate:8.3f}" for rate in (mean, *figures)), rates[-1][1])
 
 
 def main() -> None:

@@ -108,6 +108,9 @@ pub struct ReplayOptions {
     /// Start the run at this UTC time, such as 2027-01-07T12:00:00Z [default: as soon as possible]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
     start_at: Option<SystemTime>,
+    /// Create the clients at this UTC time, so that all shards connect at once [default: as soon as possible]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    connect_at: Option<SystemTime>,
     /// Take jobs from the parent process on the standard input
     #[arg(long, hide = true)]
     worker: bool,
@@ -180,11 +183,12 @@ pub fn run_replay(options: ReplayOptions) -> anyhow::Result<ExitCode> {
     let job = options.load_job()?;
     let client_ids: BTreeSet<u64> =
         job.prefill.iter().chain(&job.schedule.requests).map(|request| request.client).collect();
+    sleep_until(options.connect_at, "--connect-at")?;
     let processes = match options.processes {
         Some(count) => count.into(),
         None => options.choose_process_count(client_ids.len(), descriptor_limit)?,
     };
-    let wait_for_start = || options.start_at.map_or(Ok(()), sleep_until);
+    let wait_for_start = || sleep_until(options.start_at, "--start-at");
     let statistics = match processes {
         1 => run_job(&options.create_replay(&job)?, &job, wait_for_start)?,
         _ => run_workers(split_job(job, &client_ids, processes), wait_for_start)?,

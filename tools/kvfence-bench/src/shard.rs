@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::str::FromStr;
 use std::thread;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kvfence_replay::Statistics;
@@ -37,12 +37,10 @@ impl FromStr for Shard {
     }
 }
 
-/// Fails if `start_time` has passed, because a late shard would not overlap the others.
-pub(crate) fn sleep_until(start_time: SystemTime) -> Result<()> {
-    let delay = start_time.duration_since(SystemTime::now());
-    thread::sleep(
-        delay.map_err(|error| anyhow!("the run was ready {:.1?} after --start-at", error.duration()))?,
-    );
+/// Waits for `time`, the value of `flag`. Fails if it has passed, because a late shard would not overlap the others.
+pub(crate) fn sleep_until(time: Option<SystemTime>, flag: &str) -> Result<()> {
+    let delay = time.map_or(Ok(Duration::ZERO), |time| time.duration_since(SystemTime::now()));
+    thread::sleep(delay.map_err(|error| anyhow!("the run was ready {:.1?} after {flag}", error.duration()))?);
     Ok(())
 }
 

@@ -65,6 +65,8 @@ fn merged_shards_report_the_same_requests_as_one_run() {
     }
     let late = run_on_new_cluster("--start-at 2020-01-01T00:00:00Z");
     assert!(String::from_utf8_lossy(&late.stderr).contains("after --start-at"), "{late:?}");
+    let late = run_on_new_cluster("--connect-at 2020-01-01T00:00:00Z");
+    assert!(String::from_utf8_lossy(&late.stderr).contains("after --connect-at"), "{late:?}");
 }
 
 #[test]

@@ -15,6 +15,8 @@ use crate::backend::{Backend, BlockResult, CacheClient, CallFuture, CallLimits, 
 use crate::buffers::BlockBuffer;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Seeds that are silent, and do not refuse, may be busy with thousands of starting clients.
+const SILENT_SEED_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Creates kvfence clients that have their own connections and ring, and share I/O threads.
 pub struct KvfenceBackend {
@@ -34,13 +36,13 @@ impl KvfenceBackend {
         self.shared_client = Some(Arc::new(Client::with_runtime(self.config.clone(), &self.runtime)));
     }
 
-    /// Fails with the cause if `client`, which has `config`, gets no ring within a few seconds.
+    /// Fails with the cause if `client`, which has `config`, gets no ring.
     pub fn wait_for_ring(client: &Client, config: &ClientConfig) -> anyhow::Result<()> {
         if !client.wait_until_ready(READY_TIMEOUT) {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let ring = runtime.block_on(fetch_ring(config, READY_TIMEOUT));
+            let ring = runtime.block_on(fetch_ring(config, SILENT_SEED_TIMEOUT));
             ring.with_context(|| format!("no ring from the seeds {}", config.seeds.join(",")))?;
-            ensure!(client.wait_until_ready(READY_TIMEOUT), "the cluster has no serving node");
+            ensure!(client.wait_until_ready(SILENT_SEED_TIMEOUT), "the cluster has no serving node");
         }
         Ok(())
     }
