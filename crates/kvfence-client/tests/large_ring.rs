@@ -153,6 +153,47 @@ fn silent_member_gets_one_ping_and_no_ticks_however_many_calls_meet_it() {
     assert_eq!((pinged.len(), watched.len()), (opened_count, 0));
 }
 
+/// Runs one lookup of a block and a minute of timers. The nodes answer nothing; handshakes succeed if `can_connect` is
+/// set, and fail otherwise. Returns the seconds in which a connection to the block's first node was opened.
+fn list_connect_seconds(can_connect: bool) -> Vec<u32> {
+    let (mut state, lookup) = (create_state_with_ring(), create_lookup(0));
+    state.handle_call(NOW, CallRequest { keys: lookup.keys.slice(..1), ..lookup });
+    let (mut first_address, mut watched, mut seconds) = (None, Vec::new(), Vec::new());
+    for tick_index in 0..6000 {
+        let now = NOW + TICK * tick_index;
+        state.handle_timeout(now);
+        watched.drain(..).for_each(|connection| state.handle_tick(now, connection, false));
+        while let Some(action) = state.poll_action() {
+            match action {
+                Action::Connect { connection, address, .. } => {
+                    let is_first_node = *first_address.get_or_insert(address.clone()) == address;
+                    seconds.extend(is_first_node.then_some(tick_index / 100));
+                    if is_first_node && !can_connect {
+                        state.handle_closed(now, connection, Reason::ConnectionFailed);
+                    } else {
+                        state.handle_connected(now, connection);
+                    }
+                }
+                Action::Watch { connection } => watched.push(connection),
+                Action::Close { connection } => state.handle_closed(now, connection, Reason::ClientClosed),
+                _ => {}
+            }
+        }
+    }
+    seconds
+}
+
+#[test]
+fn connection_to_a_silent_member_is_replaced_only_after_the_retry_delay() {
+    assert_eq!(list_connect_seconds(true), [0, 23]);
+}
+
+#[test]
+fn failed_handshakes_are_repeated_at_most_nine_times_in_a_minute() {
+    let seconds = list_connect_seconds(false);
+    assert!((5..=9).contains(&seconds.len()) && (1..3).contains(&seconds[1]), "{seconds:?}");
+}
+
 #[test]
 fn accepted_connections_do_not_delay_the_stall_of_a_paused_node() {
     let mut state = create_state_with_ring();

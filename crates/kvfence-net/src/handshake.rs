@@ -4,11 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use kvfence_core::credential::{Claims, Rights, Side, Terms};
 use kvfence_core::frame::FrameError;
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use serde::{Deserialize, Serialize};
+use socket2::SockRef;
 use tokio::net::TcpStream;
 
 use crate::arrival::TimestampedReader;
@@ -88,14 +90,14 @@ async fn receive_answer(connection: &mut Connection) -> Result<Handshake, NetErr
 /// If the host has several addresses, the first one to complete the handshake is used, because a paused
 /// node still accepts TCP connections. A name lookup that outlasts the timeout serves the next call.
 pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connection, NetError> {
-    Ok(Connection::open_observed(address, security, &Arc::default()).await?.0)
+    let attempt = |target| connect_target(target, address.to_owned(), security.clone(), Role::Client, None);
+    Ok(try_addresses(address, attempt).await?.0)
 }
 
 impl Connection {
     /// Like [`connect`], for a node. Another node accepts it above its connection limit.
     pub async fn open_as_node(address: &str, security: &ClientSecurity) -> Result<Self, NetError> {
-        let attempt =
-            |target| connect_target(target, address.to_owned(), security.clone(), Role::Node, Arc::default());
+        let attempt = |target| connect_target(target, address.to_owned(), security.clone(), Role::Node, None);
         Ok(try_addresses(address, attempt).await?.0)
     }
 
@@ -105,34 +107,45 @@ impl Connection {
         address: &str,
         security: &ClientSecurity,
     ) -> Result<Self, NetError> {
-        Ok(connect_target(target, address.to_owned(), security.clone(), Role::Client, Arc::default())
-            .await?
-            .0)
+        Ok(connect_target(target, address.to_owned(), security.clone(), Role::Client, None).await?.0)
     }
 
     /// Like [`connect`], but sets `has_progress` after each round trip before the last, and also returns the send queue.
+    ///
+    /// Closing this connection, also by the exit of the process, discards unsent data and sends one reset. An orderly
+    /// close takes up to four segments and repeats them, which saturates the nodes when thousands of clients exit.
     pub async fn open_observed(
         address: &str,
         security: &ClientSecurity,
         has_progress: &Arc<AtomicBool>,
     ) -> Result<(Self, SendQueue), NetError> {
         let attempt = |target| {
-            connect_target(target, address.to_owned(), security.clone(), Role::Client, has_progress.clone())
+            connect_target(
+                target,
+                address.to_owned(),
+                security.clone(),
+                Role::Client,
+                Some(has_progress.clone()),
+            )
         };
         try_addresses(address, attempt).await
     }
 }
 
+/// Only [`Connection::open_observed`] passes `has_progress`.
 async fn connect_target(
     target: SocketAddr,
     address: String,
     security: ClientSecurity,
     role: Role,
-    has_progress: Arc<AtomicBool>,
+    has_progress: Option<Arc<AtomicBool>>,
 ) -> Result<(Connection, SendQueue), NetError> {
-    let record_progress = || has_progress.store(true, Ordering::Relaxed);
+    let record_progress = || has_progress.iter().for_each(|flag| flag.store(true, Ordering::Relaxed));
     let stream = open_stream(target).await?;
     record_progress();
+    if has_progress.is_some() {
+        SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+    }
     limit_same_host_send_buffer(&stream)?;
     let (low_water_mark, send_queue) = (LowWaterMark::new(&stream), SendQueue::new(&stream));
     let mut connection = match &security.tls {
@@ -299,13 +312,7 @@ mod tests {
             accept(stream, &ServerSecurity::default()).await
         };
         let attempt = |target| {
-            connect_target(
-                target,
-                "cache.test:1".into(),
-                ClientSecurity::default(),
-                Role::Client,
-                Arc::default(),
-            )
+            connect_target(target, "cache.test:1".into(), ClientSecurity::default(), Role::Client, None)
         };
         let both = async { tokio::join!(race_targets(targets.into(), attempt), server) };
         let (client, server) = tokio::time::timeout(Duration::from_secs(30), both).await.unwrap();

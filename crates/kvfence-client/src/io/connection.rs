@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kvfence_core::message::Request;
 use kvfence_host_cache::HostCache;
@@ -19,7 +19,7 @@ use super::events::EventSink;
 use super::receive::{BlockReceiver, SharedTargets};
 use super::send::Outbox;
 use crate::outcome::Reason;
-use crate::state::{ConnectionId, TICK};
+use crate::state::{ConnectionId, TICK, compute_retry_delay};
 
 /// A panic in `loops` fails the connection, so that its calls continue and it is replaced.
 async fn catch_panic(loops: impl Future<Output = Reason>) -> Reason {
@@ -38,7 +38,7 @@ pub(super) struct ConnectionTask<S> {
     targets: SharedTargets,
     watch_requested: Notify,
     ping_queued: Notify,
-    /// The connection fails if its peer's kernel acknowledges nothing for this long after a ping.
+    /// The connection fails if its peer's kernel acknowledges nothing for this long, plus the retry delay, after a ping.
     acknowledgement_timeout: Duration,
     /// Whether payload has moved or the handshake has advanced since the last tick.
     has_progress: Arc<AtomicBool>,
@@ -156,12 +156,17 @@ impl<S: EventSink> ConnectionTask<S> {
     async fn wait_for_dropped_ping(&self, send_queue: SendQueue) {
         loop {
             self.ping_queued.notified().await;
+            // The last acknowledgement on an idle connection can be much older than the ping.
+            let pinged_at = Instant::now();
             loop {
                 tokio::time::sleep(self.acknowledgement_timeout).await;
                 if send_queue.count_unacknowledged_bytes() == 0 {
                     break;
                 }
-                if send_queue.is_peer_silent(self.acknowledgement_timeout) {
+                let retry_delay = compute_retry_delay(self.sink.get_ring().members.len());
+                if pinged_at.elapsed() >= retry_delay
+                    && send_queue.is_peer_silent(self.acknowledgement_timeout + retry_delay)
+                {
                     return;
                 }
             }
@@ -214,6 +219,26 @@ mod tests {
             result = task.exchange_frames(&address, &security, None) => panic!("the handshake ended with {result:?}"),
             _ = wait_for_hello => assert!(task.has_progress.load(Ordering::Relaxed)),
         }
+    }
+
+    #[tokio::test]
+    async fn closed_connection_is_reset() {
+        let silent_node = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, security) = (silent_node.local_addr().unwrap().to_string(), ClientSecurity::default());
+        let task = ConnectionTask::new(PanickingSink::default(), ConnectionId(1), TICK);
+        let wait_for_hello = async {
+            let (stream, _) = silent_node.accept().await.unwrap();
+            stream.peek(&mut [0]).await.map(|_| stream).unwrap()
+        };
+        let stream = tokio::select! {
+            result = task.exchange_frames(&address, &security, None) => panic!("the handshake ended with {result:?}"),
+            stream = wait_for_hello => stream,
+        };
+        let wait_for_error = stream.ready(tokio::io::Interest::ERROR);
+        tokio::time::timeout(Duration::from_secs(30), wait_for_error)
+            .await
+            .expect("no reset arrived")
+            .unwrap();
     }
 
     #[tokio::test]

@@ -9,6 +9,7 @@
 //! | Module | Decides |
 //! |---|---|
 //! | `timers` | What is due next |
+//! | `retry_delay` | How much longer retries wait in a large ring |
 //! | `ring` | Which ring is current, which members may hold a block, and which ring existed at a past time |
 //! | `pool` | Which connection carries a request, when it is silent, and when it is replaced |
 //! | `health` | Whether calls avoid a node, and when it is pinged. That never changes a block's candidates. |
@@ -32,6 +33,7 @@ mod peak_rate;
 mod pool;
 mod reports;
 mod restore;
+mod retry_delay;
 mod ring;
 mod store;
 mod timers;
@@ -45,3 +47,4 @@ pub use link_peers::{Progress, ProgressReport};
 pub use machine::State;
 pub use pool::Targets;
 pub use reports::CallerReport;
+pub(crate) use retry_delay::compute_retry_delay;

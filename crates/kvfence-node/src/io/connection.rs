@@ -56,6 +56,12 @@ pub(crate) async fn serve_connection(
     };
     match result {
         Err(ConnectionError::Net(NetError::Closed)) => Ok(()),
+        // A client ends its connections with a reset.
+        Err(ConnectionError::Net(NetError::Io(error)) | ConnectionError::Io(error))
+            if error.kind() == std::io::ErrorKind::ConnectionReset =>
+        {
+            Ok(())
+        }
         result => result,
     }
 }

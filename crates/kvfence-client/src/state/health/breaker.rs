@@ -82,6 +82,8 @@ enum Ping {
     #[default]
     Unneeded,
     Due(Timestamp),
+    /// Like `Due`, but a request for a ping does not wait for it.
+    Deferred(Timestamp),
     Sent(Timestamp),
     /// Its connection is being closed.
     TimedOut,
@@ -142,7 +144,7 @@ impl CircuitBreaker {
     /// While the node counts as reachable, the stall timeout covers a ping, and `ping_timeout` does not.
     pub(in crate::state) fn poll_timeout(&self, ping_timeout: Duration) -> Option<Timestamp> {
         match (self.ping, self.cause) {
-            (Ping::Due(time), _) => Some(time),
+            (Ping::Due(time) | Ping::Deferred(time), _) => Some(time),
             (Ping::Sent(time), Some(Cause::Unreachable(_))) => {
                 Some(time + ping_timeout * (1 << self.timeout_count.min(MAX_TIMEOUT_DOUBLINGS)))
             }
@@ -152,7 +154,7 @@ impl CircuitBreaker {
 
     /// Call this at the time of [`Self::poll_timeout`].
     pub(in crate::state) fn handle_timeout(&mut self, now: Timestamp) -> BreakerAction {
-        if let Ping::Due(_) = self.ping {
+        if let Ping::Due(_) | Ping::Deferred(_) = self.ping {
             self.ping = Ping::Sent(now);
             BreakerAction::SendPing
         } else {
@@ -163,8 +165,15 @@ impl CircuitBreaker {
 
     /// Schedules a ping, unless one is outstanding.
     pub(in crate::state) fn request_ping(&mut self, now: Timestamp) {
-        if self.ping == Ping::Unneeded {
+        if matches!(self.ping, Ping::Unneeded | Ping::Deferred(_)) {
             self.ping = Ping::Due(self.next_ping_at.max(now));
+        }
+    }
+
+    /// Sends the scheduled ping `delay` later, unless one is requested before then.
+    pub(in crate::state) fn defer_ping(&mut self, delay: Duration) {
+        if let Ping::Due(time) = self.ping {
+            self.ping = Ping::Deferred(time + delay);
         }
     }
 
@@ -176,7 +185,7 @@ impl CircuitBreaker {
         now: Timestamp,
     ) {
         self.open(Cause::Unreachable(reason), now);
-        if matches!(self.ping, Ping::Unneeded | Ping::Due(_)) {
+        if matches!(self.ping, Ping::Unneeded | Ping::Due(_) | Ping::Deferred(_)) {
             self.ping = Ping::Due(retry_at);
         }
     }
@@ -312,6 +321,17 @@ mod tests {
             breaker.handle_pong(Verdict::Late, true, Duration::ZERO, now);
         }
         assert_eq!(breaker.cause(), Some(Cause::Degraded(Verdict::Late)));
+    }
+
+    #[test]
+    fn deferred_ping_is_sent_earlier_on_request() {
+        let (mut breaker, delay) = (CircuitBreaker::default(), Duration::from_secs(20));
+        breaker.request_ping(Timestamp::ZERO);
+        let now = answer_ping(&mut breaker, Verdict::Late, true);
+        breaker.defer_ping(delay);
+        assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + delay));
+        breaker.request_ping(now + ROUND_TRIP);
+        assert_eq!(answer_ping(&mut breaker, Verdict::Passed, true), now + 2 * ROUND_TRIP);
     }
 
     #[test]

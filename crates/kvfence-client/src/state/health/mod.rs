@@ -19,6 +19,7 @@ use overload::OverloadDetector;
 
 use super::action::{NodeId, Settings};
 use super::balance::{CacheWeight, MeanDemand};
+use super::retry_delay::compute_retry_delay;
 use super::timers::{Timer, Timers};
 use crate::outcome::Reason;
 
@@ -222,9 +223,10 @@ impl Health {
         timers: &mut Timers,
         update: impl FnOnce(&mut CircuitBreaker) -> T,
     ) -> Option<T> {
+        let ping_timeout = self.ping_timeout + compute_retry_delay(self.nodes.len());
         let breaker = &mut self.nodes.get_mut(&id)?.breaker;
         let result = update(breaker);
-        timers.set_time(Timer::Breaker(id), breaker.poll_timeout(self.ping_timeout));
+        timers.set_time(Timer::Breaker(id), breaker.poll_timeout(ping_timeout));
         Some(result)
     }
 }

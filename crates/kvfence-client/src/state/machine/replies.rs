@@ -11,6 +11,7 @@ use super::{SERIAL_PERIOD, State};
 use crate::outcome::Reason;
 use crate::state::action::{Action, ConnectionId, NodeId, RingOffer};
 use crate::state::answers::{Decision, check_answer, renew_answer};
+use crate::state::compute_retry_delay;
 use crate::state::context::{Failure, Recovery, Responder};
 use crate::state::health::{Cause, Verdict};
 use crate::state::peak_rate::Delivery;
@@ -331,11 +332,17 @@ impl State {
         // Pings must keep a node with a long queue from looking silent.
         let ping_interval = self.context.settings.stall_timeout / 4;
         let is_overloaded = self.context.health.is_overloaded(now);
+        // The first reply after a stall is always late.
+        let is_deferred = verdict == Verdict::Late && !matches!(previous_cause, Some(Cause::Unreachable(_)));
+        let retry_delay = compute_retry_delay(self.context.view.nodes().len());
         self.context.update_breaker(node, |breaker| {
             if is_overloaded && may_close {
                 breaker.forget_stall(now);
             }
-            breaker.handle_pong(verdict, may_close, ping_interval, now)
+            breaker.handle_pong(verdict, may_close, ping_interval, now);
+            if is_deferred {
+                breaker.defer_ping(retry_delay);
+            }
         });
         self.context.pool.watch_stalled_connections(node);
         if matches!(previous_cause, Some(Cause::Unreachable(_))) {

@@ -20,6 +20,7 @@ use request_table::RequestTable;
 pub use targets::Targets;
 
 use super::action::{Action, ConnectionId, NodeId, Settings};
+use super::retry_delay::compute_retry_delay;
 use super::timers::{Timer, Timers};
 use crate::outcome::Reason;
 
@@ -28,11 +29,11 @@ const MAX_DEFAULT_CONNECTION_COUNT: usize = 16;
 const MAX_CONNECTION_COUNT: usize = 64;
 /// A node with this many unanswered requests on one connection gets no further call.
 const MAX_REQUEST_COUNT: usize = 16_384;
-/// The pause after a failed connection doubles from the first value to the second. A large ring raises the
-/// second, so that a client's attempts on all nodes have a bounded rate.
+/// The pause after a failed connection doubles from the first value to the second.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
-const RETRY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
+/// The retry delay is added to the second value. After a failed handshake, it is divided by this and added to the first.
+const FIRST_RETRY_DIVISOR: u32 = 8;
 /// A connection that no call waits for opens at a random time within this, times the square of the member count.
 /// A cluster's connections grow with that square, so their rate does not. See `journal/client-restarts.md`.
 const CONNECT_WINDOW_FACTOR: Duration = Duration::from_millis(1);
@@ -350,14 +351,16 @@ impl ConnectionPool {
     ) -> Option<ClosedConnection> {
         let Connection { node: node_id, phase, opened_at, table, .. } = self.connections.remove(&id)?;
         let reason = if let Phase::Closing(reason) = phase { reason } else { reason };
-        let limit = MAX_RETRY_INTERVAL.max(RETRY_INTERVAL_PER_MEMBER * self.nodes.len() as u32);
+        let delay = compute_retry_delay(self.nodes.len());
+        let handshake_delay = if opened_at.is_none() { delay / FIRST_RETRY_DIVISOR } else { Duration::ZERO };
+        let (interval, limit) = (MIN_RETRY_INTERVAL + handshake_delay, MAX_RETRY_INTERVAL + delay);
         let mut is_node_unreachable = false;
         if let Some(node) = self.nodes.get_mut(&node_id) {
             node.connections.retain(|&other| other != id);
             if reason != Reason::ClientClosed {
                 let was_stable = opened_at.is_some_and(|time| now >= time + limit);
                 node.failure_count = if was_stable { 1 } else { node.failure_count.saturating_add(1) };
-                let backoff = (MIN_RETRY_INTERVAL * (1 << (node.failure_count - 1).min(16))).min(limit);
+                let backoff = (interval * (1 << (node.failure_count - 1).min(16))).min(limit);
                 node.next_connect_at = now + backoff.mul_f64(self.random.random_range(0.5..1.0));
                 self.writable_nodes.insert(node_id);
                 is_node_unreachable = node.connections.is_empty() && opened_at.is_none();

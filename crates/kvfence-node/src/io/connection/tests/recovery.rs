@@ -75,3 +75,14 @@ async fn reported_block_is_removed_only_if_it_is_corrupt_and_the_reporter_may_re
     owner.begin_get(&namespace, &[1]).await;
     owner.expect_block(&namespace, 1).await;
 }
+
+#[tokio::test]
+async fn reset_by_a_client_is_no_connection_error() {
+    let node = TestNode::start(16 * MIB).await;
+    let stream = TcpStream::connect(&node.address).await.unwrap();
+    node.wait_until(|status| status.connection_count == 1).await;
+    stream.set_zero_linger().unwrap();
+    drop(stream);
+    node.wait_until(|status| status.connection_count == 0).await;
+    assert_eq!(NodeStatus::collect(&node.node, &Claims::UNRESTRICTED).counters.connection_errors["io"], 0);
+}
