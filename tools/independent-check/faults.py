@@ -132,7 +132,10 @@ def create_external_faults(node_count: int, host_count: int) -> list[Fault]:
         Fault(
             "delay",
             40,
-            [(2, "external:delay_ms", [first], 20, 100), (2, "external:delay_ms", [second], 20, 2000)],
+            [
+                (2, "external:delay_ms", [first - index], 20, delay)
+                for index, delay in enumerate([100, 2000, 1500])
+            ],
             0.7,
         ),
         Fault(
