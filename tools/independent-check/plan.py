@@ -54,7 +54,8 @@ def create_workloads(plan: Record, process: int, variant: str) -> tuple[list[Any
     clients: list[Any] = [("engine", None)] * (CLIENTS_PER_PROCESS if variant == "engine" else 1)
     workloads: list[Record] = []
     defaults = {"clients": list(range(len(clients))), "start": plan["start"] + 15, "end": plan["end"]}
-    defaults |= {"tail_blocks": 0, "timeout": 1.0}
+    # Only reads with a timeout of over 1 s wait for a stalled node.
+    defaults |= {"tail_blocks": 0, "timeout": 8.0 if process % 4 >= 2 else 1.0}
 
     def add_workload(
         name: str, pattern: str, identity: str, interval: float, prompts: range, blocks: range, **rest: Any
