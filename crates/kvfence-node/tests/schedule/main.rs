@@ -630,7 +630,8 @@ fn hosts_that_are_slower_than_the_link_do_not_hold_up_the_others() {
 /// The kernel divides a full link by socket, so the route to each of a few hosts looks saturated too.
 #[test]
 fn overload_from_a_few_hosts_with_several_sockets_is_refused_and_reported() {
-    for (host_count, max_wait_ms) in [(4, 250), (8, 250), (16, 250), (8, 1000), (16, 1000)] {
+    let cases = [(4, 250, 0.01), (8, 250, 0.01), (16, 250, 0.01), (8, 1000, 0.1), (16, 1000, 0.1)];
+    for (host_count, max_wait_ms, max_late_share) in cases {
         let mut model = Model::new(host_count, 2, LINK_RATE / 16.0, BLOCK_BYTES / 4);
         model.max_wait = Duration::from_millis(max_wait_ms);
         model.max_queued_bytes = 128 << 10;
@@ -647,7 +648,7 @@ fn overload_from_a_few_hosts_with_several_sockets_is_refused_and_reported() {
         let late_share = admitted.iter().filter(is_late).count() as f64 / admitted.len() as f64;
         let backlog_ms = compute_percentile_ms(backlogs, 50);
         println!("{host_count} hosts: {late_share:.3} late, median backlog {backlog_ms:.0} ms");
-        assert!(late_share < 0.1, "{late_share:.2} of the admitted gets outlast their timeout");
+        assert!(late_share < max_late_share, "{late_share:.2} of the admitted gets outlast their timeout");
         assert!(backlog_ms > 125.0, "the median backlog is {backlog_ms:.0} ms");
         assert!(model.busy_time.as_secs_f64() / 6.0 >= 0.97);
     }
