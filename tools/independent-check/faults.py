@@ -98,7 +98,8 @@ def create_etcd_faults(nodes: list[int]) -> list[Fault]:
         pauses += create_etcd_steps(time, "pause_etcd") + create_etcd_steps(time + duration, "resume_etcd")
     outage = kill_all + create_etcd_steps(37, "start_etcd")
     node_steps = [*create_pause(5, nodes[0], 20), (12, "kill_node", nodes[1]), (15, "start_node", nodes[1])]
-    restore = [*kill_all, *create_etcd_steps(4, "restore_etcd"), (30, "end_purge_wait", 0)]
+    restore = [(0, "save_missing_snapshot", 0), *kill_all, *create_etcd_steps(4, "restore_etcd")]
+    restore.append((30, "end_purge_wait", 0))
     return [
         Fault("etcd-leader", 35, [step for item in member_steps for step in create_etcd_steps(*item)]),
         Fault("etcd-pauses", 40, pauses),

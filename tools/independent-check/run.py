@@ -167,6 +167,10 @@ class ObserverHost(StoreHost):
         command = ["etcdctl", "--endpoints", self.addresses[0], "snapshot", "save"]
         subprocess.run([*command, self.data_directory / "public/snapshot"], check=True, timeout=10)
 
+    def save_missing_snapshot(self, _: int) -> None:
+        if not (self.data_directory / "public/snapshot").exists():
+            self.save_snapshot(0)
+
     def start_second_store(self, _: int, source: str) -> None:
         host, port = self.plan["observer_host"], self.plan["base_port"]
         self.start_member(3, f"{host}:{port + 3}", {3: f"{host}:{port + 13}"}, source)
