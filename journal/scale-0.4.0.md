@@ -79,3 +79,22 @@ That makes the host the likely cause of the other 16, but does not prove it.
 ## 1,000 nodes on one machine
 
 Do 1,000 nodes that start at once on 32 cores all become ready, and keep their leases through a rolling restart of ten? That needs one machine that runs nothing else.
+
+It had 32 AMD EPYC cores, and ran b8a45de5 with both changes, without link-time optimization. The commands are `measure_large_cluster.py rolling-restart`, `start` and `writes`. The rolling restart has stored blocks, but no load.
+
+| | `rolling-restart`, 1,000 nodes, two runs | `start`, 1,000 nodes | `start`, 480 nodes |
+|---|---|---|---|
+| Seconds until all are ready | 20.7, 21.2 | 20.5 | 11.3 |
+| Seconds of each restart | 11.2 to 14.3, 11.6 to 13.4 | | |
+| Lost leases, besides those of the stopped nodes | 0, 0 | 0 | 0 |
+| Hit rate of each 3 s after a third is killed | | 0.33, 0.32, 0.38, 0.64, 0.79, 0.82 | 0.42, 0.50, 0.62, 0.79, 0.81, 0.84 |
+
+The target is met. With 1,000 nodes, the hit rate returns about 3 s later than in [an earlier run](location-results.md#a-simultaneous-start), which had 0.60 and 0.80 in the third and fourth interval.
+Whether the retry delay causes that was not examined. Neither replay had a late call or a wrong hit.
+
+| Cores with 240 nodes and 4,000 writes a second | Nodes without a maximum age | With | Client without | With |
+|---|---|---|---|---|
+| 1 KiB | 1.17 | 1.49 | 0.26 | 0.68 |
+| 2 MiB | 3.85 | 4.34 | 4.82 | 5.37 |
+
+In `kvfence-bench scale --nodes 480`, the last of 400 idle clients learned of each of three joins after 2.9 to 3.6 s. 0.2.0 had at most 1.1 s. Its clients had all their connections at once, and these had under a tenth.
