@@ -55,8 +55,10 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Block location](block-location.md) | Where does a client look for a block, and when is it a miss? |
 | [Chain order](chain-order.md) | How does a call that its deadline cuts keep a long prefix? |
 | [Shared link](shared-link.md) | How do the shards of an engine get equal prefixes on one link? |
+| [Other processes](other-processes.md) | Why were restores cut beside a stopped process, or one with a long timeout? |
 | [Sustained overload](sustained-overload.md) | Why did an overloaded link deliver almost no usable blocks? |
 | [Circuit breakers](circuit-breaker.md) | When does a client stop using a node, and where do its blocks go then? |
+| [Waiting for a stalled node](stall-wait.md) | How long does a read wait for a silent node whose blocks no other node has? |
 | [Link statements](link-statements.md) | How does a client learn that a node's link is slow, and who decides `overloaded`? |
 | [Client deadlines](client-deadlines.md) | How does a call end in time when other threads of the client are preempted or panic? |
 | [Client memory](client-memory.md) | Why did a client's resident memory grow while its heap was flat? |
@@ -128,6 +130,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Check of the links](link-check.md) | Do the window and the link statements hold on real processes? |
 | [Check of the link queue](link-queue-check.md) | Do slow links, shared progress and disk batches keep the promises? |
 | [Check of replicas](replica-check.md) | Do replicas and kept stores keep the promises? |
+| [Check of 0.4.0](release-check-0.4.0.md) | Does every promise hold at the peak rate, through 30 minutes of faults? |
+| [The fault scripts on 0.4.0](fault-scripts.md) | Which earlier faults are fixed, replaced or listed? |
 | [Check of the models](model-check.md) | Does a newly accepted model, front end or patch give a wrong hit? |
 | [Check of the disk and the host cache](disk-check.md) | Do their promises and figures hold on real processes? |
 | [GPU check](gpu-check.md) | What has run on a GPU? |
@@ -154,6 +158,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Release measurements](release-measurements.md) | Which targets does 0.2.0 meet, and where is it slower than 0.1.0? |
 | [Results with replicas](results-with-replicas.md) | Which targets for speed are met, and what ends each workload's highest load? |
+| [The next target](next-target.md) | Do 48 nodes with disks serve 800 clients and 1,000 tenants? |
+| [4,000 clients on 480 nodes](scale-0.4.0.md) | Why do retries wait longer in a large ring, and why do clients close with a reset? |
 | [Results of fdd6f10](results-fdd6f10.md) | Which targets for speed and recomputation are met, and which faults are open? |
 | [Speed after the failover work](speed-after-failover.md) | Where is the rewritten code slower than 0.2.0, and why? |
 | [Performance of 0.2.0](performance-0.2.0.md) | Which figures did release 0.2.0 document? |

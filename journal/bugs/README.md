@@ -230,3 +230,7 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [Link trials cost a very slow node its epoch](trials-delay-heartbeats.md)
 - [A huge page let the host cache exceed its size](host-cache-huge-page-size.md)
 - [A new staged transfer stalled all running ones](staged-transfers-stall.md)
+- [A cut store's prefix was a ninth of what the link carried](holes-in-cut-stores.md)
+- [A mutation was missed by chance](mutation-missed-by-chance.md)
+- [A node with a full link announced no wait](routes-hide-a-full-link.md)
+- [A substitute evicted first the copies that all clients read there](substitute-evicts-used-copies.md)
