@@ -11,6 +11,7 @@ from typing import Any
 
 import kvfence
 from kvfence.adapters.state_time import PortableTime
+from kvfence.adapters.vllm.first_lookups import FirstLookups
 from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, derive_keys
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.requests import count_requested_tokens, get_token_limit, skips_loads
@@ -96,29 +97,22 @@ class Planner:
                 f"expected at least one block of {self._block_bytes} bytes"
             )
         self._admissions: dict[str, _Admission] = {}
+        self._first_lookups = FirstLookups(guard, self._start_lookups)
         self._plan = StepPlan()
         self._store_ids = itertools.count()
         self._pending_stores: dict[int, _PendingStore] = {}
         self._pending_store_bytes = 0
 
     def add_request(self, request: Any) -> None:
-        """Start the lookup, so that it usually ends before the request is considered for a step."""
-        if not (self._guard.may_load() or self._guard.may_store()) or not self._guard.is_cacheable(request):
-            return
-        adapter = self._guard.find_adapter(request)
-        hashes = self._list_hashes(request, request.num_tokens // self._block_tokens)
+        """Record `request` and its lookups, which have usually ended by now."""
         try:
-            lookups = [
-                self._client.submit_lookup(
-                    derive_keys(identity, hashes, adapter), self._options.lookup_timeout, mode="unreported"
-                )
-                for identity in self._identities
-                if hashes
-            ]
+            lookups = self._first_lookups.take_lookups(request)
         except Exception:
             _logger.exception("kvfence lookup failed; request %s bypasses the cache", request.request_id)
             return
-        self._admissions[request.request_id] = _Admission(request, request.num_preemptions, adapter, lookups)
+        if lookups is not None:
+            adapter, request_id = self._guard.find_adapter(request), request.request_id
+            self._admissions[request_id] = _Admission(request, request.num_preemptions, adapter, lookups)
 
     def count_loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
         """Return how many tokens after `local_tokens` to load, or `None` while the lookup runs."""
@@ -213,6 +207,17 @@ class Planner:
     def has_pending_stores(self) -> bool:
         """Return whether the engine must keep stepping to start or unpin a store."""
         return bool(self._pending_stores)
+
+    def _start_lookups(self, request: Any) -> list[kvfence.Handle]:
+        adapter = self._guard.find_adapter(request)
+        hashes = self._list_hashes(request, request.num_tokens // self._block_tokens)
+        return [
+            self._client.submit_lookup(
+                derive_keys(identity, hashes, adapter), self._options.lookup_timeout, mode="unreported"
+            )
+            for identity in self._identities
+            if hashes
+        ]
 
     def _list_hashes(self, request: Any, block_count: int) -> list[bytes]:
         step = self._pages_per_block

@@ -34,6 +34,7 @@ from kvfence.adapters.audits import log_committed_blocks
 from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES
 from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.announcements import Announcements
+from kvfence.adapters.vllm.first_lookups import FirstLookups
 from kvfence.adapters.vllm.metrics import BLOCKS_METRIC
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.requests import count_requested_tokens
@@ -135,14 +136,14 @@ class KvfenceTier(SecondaryTierManager):
         self._window_row_counts = window_row_counts
         self._rows, self._row_times, self._guard, self._options = rows, row_times, guard, options
         self._row_checker = row_checker
+        self._first_lookups = FirstLookups(guard, self._start_first_lookups)
         if self._has_events:
             self._announcements = Announcements(rows, options.get_transfer_timeout(0))
 
     def add_request(self, request: Any) -> None:
-        """Start the lookup, so that it usually ends before the request is considered for a step."""
+        """Record `request` and its lookups, which have usually ended by now."""
         state = self._requests[request.request_id] = _RequestState(request)
-        if (self._guard.may_load() or self._guard.may_store()) and self._guard.is_cacheable(request):
-            self._start_lookups(state, set(self._chunk_tokens), [])
+        state.lookups, state.presence = self._first_lookups.take_lookups(request) or ([], {})
 
     def has_request(self, request_id: str) -> bool:
         """Return whether the request has not finished yet."""
@@ -328,6 +329,12 @@ class KvfenceTier(SecondaryTierManager):
         """Return whether the request could load the chunk of each group that follows `token_count` tokens."""
         name_lists = (self._list_requested_names(state, each, token_count) for each in self._chunk_tokens)
         return self._guard.may_load() and all(names and state.presence.get(names[0]) for names in name_lists)
+
+    def _start_first_lookups(self, request: Any) -> tuple[list[RowCall], dict[bytes, bool | None]]:
+        """Return the `lookups` and the `presence` of a new `_RequestState`."""
+        state = _RequestState(request)
+        self._start_lookups(state, set(self._chunk_tokens), [])
+        return state.lookups, state.presence
 
     def _start_lookups(self, state: _RequestState, group_ids: set[int], unordered_names: list[bytes]) -> None:
         adapter = self._guard.find_adapter(state.request)
