@@ -2,7 +2,7 @@
 
 **Problem.** The tutorial gave GPU users the direct connector, and the reference gave them the tier.
 
-**Measurement.** `measure_vllm_chat.py`, with the load in docs/engines/performance.md. Mean time to first token in seconds, for seeds 0, 1 and 2:
+**Measurement.** `measure_vllm_chat.py` of 96b51572, with the load in that commit's docs/engines/performance.md. [A later one](time-to-first-token.md) replaced it. Mean time to first token in seconds, for seeds 0, 1 and 2:
 
 | | First run, beside tests on the same cores | Second run |
 |---|---|---|
