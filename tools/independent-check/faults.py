@@ -138,6 +138,8 @@ def create_external_faults(node_count: int, host_count: int) -> list[Fault]:
                 for index, delay in enumerate([100, 2000, 1500])
             ],
             0.7,
+            # The lease is promised up to a delay of 1.8 s.
+            list_nodes(second),
         ),
         Fault(
             "slow-link-and-disk",
