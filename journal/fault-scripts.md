@@ -34,7 +34,7 @@ The later commit is b8a45de5 with the fix in the first row. A *port* is a copy w
 | `operator/`: `graceful_leave`, `no_alert_without_clients`, `vllm_untested_release` | 0 | 0 | Unchanged |
 | `promises/`: `bus_error_forwarding`, `duplicate_put_after_split`, `erasure_after_late_reply`, `erasure_beside_retired_token`, `erasure_during_slow_replacement`, `purge_before_node_start`, `wall_clock_offset` | 0 | 0 | Unchanged |
 | The checkers `client_load` (with and without faults), `fault_schedules` and `planned_changes` | Not run | 0 | Unchanged |
-| The checker `run_load` with `check_history`, on the coordinator | Not run | 0, 1 | **Open.** One run had 77 `not_found` in 71,178 checked misses, for blocks that one node had confirmed within 3 s, beside kills and restarts. The checker found no crash that explains them, and the record was not kept. An earlier run on saturated cores exited with 1: 2 of 30,978 calls were 57 and 65 ms late while their threads waited for a core, which is listed. |
+| The checker `run_load` with `check_history`, on the coordinator | Not run | 0, 1 | Unchanged. Two runs reported 77 and 19 lost blocks. In the second, a node had finished its drain, a receiver crashed 2 s later, and the leaving node still gave hits, which the checker took for new confirmations. A crash may lose those blocks. The first has the same pattern in its summary, but its record was not kept. An earlier run on saturated cores exited with 1: 2 of 30,978 calls were 57 and 65 ms late while their threads waited for a core, which is listed. |
 | The checker `run_stress` | Not run | Port: 0 | The port speaks protocol 3 |
 
 No run had a wrong hit.
