@@ -4,7 +4,7 @@
 //! *references*, for their recent rates. Its own transfers play no part, so all clients reach the same verdict,
 //! whatever their calls and their own links.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
@@ -15,8 +15,8 @@ use crate::state::action::NodeId;
 pub(in crate::state) const REFERENCE_COUNT: usize = 5;
 /// A link is slow if most references have carried this many times its limit.
 const SLOW_LINK_FACTOR: f64 = 2.0;
-/// Once confirmed, it stays slow until fewer than one in [`RECOVERY_DIVISOR`] references have carried this many times
-/// its limit, because each check has other references.
+/// It stays slow until fewer than one in [`RECOVERY_DIVISOR`] references have carried this many times its limit,
+/// because each check has other references.
 const RECOVERY_FACTOR: f64 = 1.5;
 const RECOVERY_DIVISOR: usize = 4;
 /// A limit may be that of other clients' links, so the breaker opens only if further payload does not raise it. Where
@@ -36,8 +36,6 @@ pub(in crate::state) struct Links {
     limits: BTreeMap<NodeId, u64>,
     /// Each with the time of that verdict.
     slow_nodes: BTreeMap<NodeId, Timestamp>,
-    /// Those of them whose verdicts have lasted until their confirmation times.
-    confirmed_nodes: BTreeSet<NodeId>,
     /// The recent rate of each reference of the last check, once it has answered.
     references: BTreeMap<NodeId, Option<u64>>,
     checked_at: Option<Timestamp>,
@@ -48,7 +46,6 @@ impl Links {
     pub(super) fn remove_node(&mut self, node: NodeId) {
         self.limits.remove(&node);
         self.slow_nodes.remove(&node);
-        self.confirmed_nodes.remove(&node);
         self.references.remove(&node);
     }
 
@@ -106,7 +103,6 @@ impl Links {
         }
         for &(node, is_slow) in &changes {
             self.check_interval = MIN_CHECK_INTERVAL;
-            self.confirmed_nodes.remove(&node);
             _ = if is_slow { self.slow_nodes.insert(node, now) } else { self.slow_nodes.remove(&node) };
         }
         changes
@@ -120,17 +116,11 @@ impl Links {
             + if faster_count * 2 > count { MIN_CONFIRMATION_TIME } else { MAX_CONFIRMATION_TIME }
     }
 
-    /// Records that the link of `node` is still slow at its confirmation time.
-    pub(in crate::state) fn confirm_verdict(&mut self, node: NodeId) {
-        self.confirmed_nodes.insert(node);
-    }
-
     /// A reference that has not answered counts for the current verdict.
     fn is_slow(&self, node: NodeId, limit: u64, was_slow: bool) -> bool {
-        let is_confirmed = self.confirmed_nodes.contains(&node);
-        let min_rate = limit as f64 * if is_confirmed { RECOVERY_FACTOR } else { SLOW_LINK_FACTOR };
+        let min_rate = limit as f64 * if was_slow { RECOVERY_FACTOR } else { SLOW_LINK_FACTOR };
         let (faster_count, count) = self.count_faster(node, min_rate, was_slow);
-        if is_confirmed { faster_count * RECOVERY_DIVISOR >= count } else { faster_count * 2 > count }
+        if was_slow { faster_count * RECOVERY_DIVISOR >= count } else { faster_count * 2 > count }
     }
 
     /// Returns the number of references above `min_rate`, and that of all. Neither includes `node`.
@@ -172,17 +162,6 @@ mod tests {
             (&[0, 0, 0, 200, 200], true),
             (&[0, 0, 0, 0, 900], false),
         ] {
-            assert_eq!(check_rates(&mut links, rates), expected, "{rates:?}");
-            links.list_slow_nodes().into_iter().for_each(|node| links.confirm_verdict(node));
-        }
-    }
-
-    #[test]
-    fn unconfirmed_verdict_ends_without_a_majority_of_faster_references() {
-        let mut links = Links::default();
-        links.record_statement(LIMITED, 100, Some(100), NOW);
-        for (rates, expected) in [(&[300; 5][..], true), (&[0, 0], true), (&[300, 300, 200, 200, 200], false)]
-        {
             assert_eq!(check_rates(&mut links, rates), expected, "{rates:?}");
         }
     }

@@ -43,12 +43,6 @@ impl State {
         }
     }
 
-    /// Handles [`Timer::SlowLink`].
-    pub(super) fn confirm_slow_link(&mut self, node: NodeId) {
-        self.context.health.links.confirm_verdict(node);
-        self.context.update_breaker(node, |breaker| breaker.handle_slow_link());
-    }
-
     /// Handles [`Timer::Links`].
     pub(super) fn check_links(&mut self) {
         if self.context.health.links.has_limit() {
