@@ -190,6 +190,29 @@ fn link_trials_leave_a_client_link_of_40_megabits_to_its_restores() {
     assert!(share >= MIN_PREFIX_SHARE, "the prefix is {share:.2} of what the link carries");
 }
 
+/// Returns how many breakers open while four processes keep their link full, and nobody else reads.
+fn count_opened_breakers(seed: u64) -> u64 {
+    let mut fixture = Fixture::start(seed, [16, 4], MIB, Link::from_gigabits(0.8));
+    let rounds = [(); 4].map(|()| [(); 4].map(|()| fixture.prepare_chain(Restore, 20)));
+    rounds.iter().cycle().take(40).for_each(|chains| _ = fixture.restore_chains(chains));
+    let counts = fixture.cluster.world.take_event_counts();
+    assert!(counts.contains_key("link notices"), "no node has stated a limit");
+    counts.get("breakers opened for slow nodes").copied().unwrap_or(0)
+}
+
+/// See `journal/bugs/full-client-link-opens-breakers.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn full_link_of_the_only_reader_opens_no_breaker() {
+    for seed in 0..32 {
+        assert_eq!(
+            count_opened_breakers(seed),
+            0,
+            "known issue: a node states its share of a client's link as its own limit; seed {seed}"
+        );
+    }
+}
+
 /// The link can carry both restores in 0.75 s. At equal progress the large one would get only half of it.
 #[test]
 fn restore_that_needs_most_of_the_link_is_complete_beside_a_client_with_a_slow_node() {

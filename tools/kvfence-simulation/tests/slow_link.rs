@@ -159,6 +159,25 @@ fn slow_link_of_one_client_costs_another_one_no_hit() {
     assert!(world.take_event_counts().contains_key("link notices"));
 }
 
+/// No other host's trial can refute the limit, and the other nodes' recent rates are from before the change.
+#[test]
+#[should_panic(expected = "known issue")]
+fn slow_link_of_the_only_client_opens_no_breaker() {
+    let (mut cluster, group) = start_filled_cluster(0, Settings::new(3).node_link);
+    let (world, client_host) = (&mut cluster.world, cluster.hosts[2] + 1);
+    assert!(!restore_until(world, group, "v1", "breakers opened", SECOND));
+    world.inject_fault(Fault::SetLink(client_host, Link::from_gigabits(0.08)));
+    for _ in 0..20 {
+        world.run_call(group, Operation::Restore, derive_keys("v1", 0));
+    }
+    let counts = world.take_event_counts();
+    assert!(counts.contains_key("link notices"), "{counts:?}");
+    assert!(
+        !counts.contains_key("breakers opened for slow nodes"),
+        "known issue: a trial passes the same client link as the gets that set the limit"
+    );
+}
+
 /// Returns the longest restore of twelve clients that starts within 10 s after `create_fault` on one of nine nodes.
 fn measure_longest_restore(seed: u64, create_fault: impl Fn(HostId) -> Fault) -> Duration {
     let settings = Settings { client_count: 0, memory: ByteSize::mib(64), ..Settings::new(9) };
