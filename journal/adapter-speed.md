@@ -76,3 +76,13 @@ Checking less often would allow a wrong hit, so the check stays.
 - At 128 × 32 MiB, the restore's copy alone runs at 0.65 of the plain client, so the staged 0.43 is 0.66 of the slower of the two. That case has only
   2 rounds (`--busy-only`), after two longer runs exceeded their timeouts. The direct connector's 0.81 there was not profiled.
 - LMCache's small stores are faster than the plain client's with a busy main thread (1.29 to 1.56). The cause was not investigated.
+
+## Repeated for 0.4.0
+
+The manual's table now comes from 4 Intel Xeon cores, so it cannot be compared with the figures above. It shows gaps that were neither profiled nor fixed:
+transformers restores at 0.01 to 0.08 of the plain client with a busy main thread (0.17 to 0.32 with an idle one), and stores reach 0.26 to 0.76 except in the tier's row, which omits the check for NaN. The check of a transformers
+model now reads all weights, and takes 102 ms for 0.8 GB instead of 1.3 ms.
+
+The larger sizes of `measure_adapters.py` stopped at a failed transfer. With 4 × 32 MiB it was an LMCache store with the status `outdated`, without a purge. The script gave each chunk the time of the plugin's
+start, which is just after the cluster's. The probable cause is the margin for clock drift, a twelfth of the age. The script now sets each chunk's time, as the server does.
+One run with 128 × 2 MiB and one of `node-loss` stopped too, and their statuses were not recorded.

@@ -2,6 +2,7 @@
 
 import select
 import tempfile
+import time
 from array import array
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -114,6 +115,8 @@ def create_lmcache_subject(stack: ExitStack, settings: dict[str, Any], geometry:
 
     def prepare_calls(tokens: list[int]) -> Calls:
         keys = [f"{model_name}@0@0@{chunk_hash.hex()}" for chunk_hash in hasher.compute_chunk_hashes(tokens)]
+        # As in a server. The default is the plugin's start, for which a new cluster can refuse a store.
+        connector._times.set_time(keys, time.monotonic())
         return Calls(
             lambda: run_batch(connector.submit_batch_set, keys),
             lambda: run_batch(connector.submit_batch_get, keys),
