@@ -23,5 +23,7 @@ as a CPU build, for real servers), SGLang 1.0.1, LMCache 0.5.7.post1 and transfo
 | `engines/lmcache_request_option_crash` | 2; port 0 | e0d23506 | Its mock page pool needs a length, and the port imports the connector from its present module |
 | `operator/vllm_untested_release` | 1; port 0 | e0d23506 | Its `harness.py` was a symbolic link that had become a text file |
 
-**Not run.** The two load checkers `b38aafd/vllm/checker/engine_load.py` and `b38aafd/adapters/checker/sglang_load.py`. The ports were not run on the commits
+The load checker `b38aafd/vllm/checker/engine_load.py tier full 25` also exits with 0 (Early): 757 answers during 10 pauses of nodes, none wrong or failed.
+
+**Not run.** That checker's other modes, and `b38aafd/adapters/checker/sglang_load.py`. The ports were not run on the commits
 that had the faults; their controls pass. Nothing ran on a GPU.
