@@ -105,6 +105,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Review of request fields](request-field-review.md) | Can a request cause a wrong hit or a crash despite the lists of safe fields? |
 | [Tensors from a caller](caller-tensors.md) | What does an adapter do with a request that a bypass cannot contain? |
 | [Adapter speed](adapter-speed.md) | What does a busy Python thread cost each adapter, and how does staging avoid the GIL? |
+| [Time to first token](time-to-first-token.md) | How do the vLLM connectors compare with LMCache and Mooncake Store under concurrent chat load? |
 | [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
 | [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |
 | [Recommended connector](vllm-recommended-connector.md) | Which vLLM connector is recommended? |
@@ -132,6 +133,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Check of replicas](replica-check.md) | Do replicas and kept stores keep the promises? |
 | [Check of 0.4.0](release-check-0.4.0.md) | Does every promise hold at the peak rate, through 30 minutes of faults? |
 | [The fault scripts on 0.4.0](fault-scripts.md) | Which earlier faults are fixed, replaced or listed? |
+| [The engines' fault scripts on 0.4.0](engine-fault-scripts.md) | Does an adapter still have an earlier fault? |
 | [Check of the models](model-check.md) | Does a newly accepted model, front end or patch give a wrong hit? |
 | [Check of the disk and the host cache](disk-check.md) | Do their promises and figures hold on real processes? |
 | [GPU check](gpu-check.md) | What has run on a GPU? |
