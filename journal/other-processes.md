@@ -59,8 +59,10 @@ The three restores beside a stopped process ended before their deadline; see the
 - The long call requests its first window before its first exchange, and requests are never taken back. Here that is about 0.2 s of the link.
 - A client that has shared the link underestimates its rate at first, so one that needs about a tenth of it yields late. `restores_that_fit_their_timeout_are_complete_beside_a_process_with_little_slack` is an expected failure.
 - A call with a long timeout now takes longer beside other processes, at most until it needs an eighth of the link.
-- With eight nodes, the queue of 512 KB and the seed 401, clients at times avoided one healthy node for some seconds, as `node_suspected`. e0d23506 does so too. The guess is that the node states its share of the host's link as its
-  own limit. That was not traced, and has no expected failure.
+- With eight nodes, the queue of 512 KB and the seed 401, clients at times avoided one healthy node for some seconds, as `node_suspected`. e0d23506 does so too. [The node states its share of the host's link as its
+  own limit](bugs/full-client-link-opens-breakers.md).
+- Beside calls that never pause, a call that yields only postpones its use of the link. Four restores of 60 MiB with 8 s ended after 6.1 to 7.8 s, against 1.7 to 6.5 s on e0d23506. Of the 76 restores of four other processes,
+  14 to 17 were cut, against 12 to 17 (three runs, six nodes).
 
 ## The margin of the overload test
 

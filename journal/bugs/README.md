@@ -60,6 +60,7 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [A healthy first node was not ready beside a faulty joiner](first-node-unready-beside-faulty-joiner.md)
 - [A forked child's first calls used an old token](fork-after-rotation.md)
 - [A child that was forked during restores crashed or hung](fork-during-restores.md)
+- [A full client link opens the breakers of healthy nodes](full-client-link-opens-breakers.md)
 - [A full link carried mostly cancelled restores](full-link-goodput.md)
 - [Each new process waited again for a stopped holder of the growth lock](growth-lock-wait-restarted.md)
 - [A handshake of several round trips counted as one silence](handshake-as-silence.md)
