@@ -38,3 +38,16 @@ The later commit is b8a45de5 with the fix in the first row. A *port* is a copy w
 | The checker `run_stress` | Not run | Port: 0 | The port speaks protocol 3 |
 
 No run had a wrong hit.
+
+## `overloaded_link` in the simulation
+
+`complete_restores_use_most_of_a_link_that_one_or_two_hosts_overload` is an expected failure. 96 clients restore one prompt of 2 MiB from one node, at three times its link's 50 MB/s.
+
+| Client hosts | Complete restores over the link's rate (limit 0.70) | `overloaded` | `deadline` |
+|---|---|---|---|
+| 1 | 0.39 | 0 | 370 |
+| 2 | 0.24 | 0 | 391 |
+| 12, the control | 0.99 | 285 | 0 |
+
+At a load of 0.7, the second control, no restore ends for either reason. Runs of 15 s instead of 6 s on three seeds gave 0.39 to 0.45, 0.29 to 0.33 and 0.98 to 0.99, and 0.74 to 0.82 with 3 hosts.
+Real processes lose more (0.09), for a reason that was not traced. A simulated node has no `--link-rate`; `one_client_host_is_served_like_many_if_the_link_rate_is_configured` covers that setting.

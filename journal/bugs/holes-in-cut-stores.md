@@ -27,3 +27,17 @@ Each cell has 8 runs of 12 cases, and gives the failed runs and cases. The first
 | Failed cases with one call, of all four | 3 | 7 | 0 |
 
 One measurement in 30 still fails under these disturbances. The test therefore takes the median of three, each with new clients, and keeps its limit.
+
+## The open cause in the simulation
+
+`cut_store_keeps_its_prefix_after_its_first_reply_was_delayed_by_100_ms` is an expected failure. A client stores 128 blocks of 10 MiB over 6.25 Gbit/s with a timeout of 1 s, and is paused once.
+The first row and the two rows of 100 ms are the test. No breaker opens in the rows with a short prefix. The window itself was not recorded.
+
+| Pause | Prefix over committed blocks |
+|---|---|
+| None | 1.00 |
+| 100 ms, beginning 200 ms after the start | 1.00 |
+| 100 ms, before the first reply | 0.23 (14 of 62) |
+| 300 ms, before the first reply | 0.12 (6 of 51), and 0.14 for a client that has stored before |
+
+A node's pause of 300 ms at the start gave 0.71 in the worst of four nodes, with blocks of 40 KiB over 80 Mbit/s. The test has neither that case nor a restore.

@@ -383,6 +383,42 @@ fn cut_store_repeats_the_uploads_that_a_stall_has_ended_before_later_blocks() {
     (0..6).for_each(|step| check_store_beside_stall(step * 9 * MILLISECOND));
 }
 
+/// Pauses the client for `pause_duration`, `start_delay` after the start of a store that its deadline cuts. Returns the
+/// share of the committed blocks that is in the prefix.
+fn measure_paused_store_share(start_delay: Duration, pause_duration: Duration) -> f64 {
+    let link = Link::from_gigabits(6.25);
+    let mut fixture = Fixture::start(0, 10 * MIB, link);
+    let keys = fixture.prepare_chain(Store, 0, 128);
+    fixture.start_call(Store, &keys, SECOND);
+    fixture.cluster.world.run_for(start_delay);
+    fixture.cluster.world.inject_fault(Fault::Pause(fixture.client_host, pause_duration));
+    let stored_count = fixture.wait_for_calls(1)[0].successful_blocks;
+    let link_bytes = link.bytes_per_second * (SECOND - pause_duration).as_secs_f64();
+    assert!(
+        (stored_count * fixture.block_bytes) as f64 >= MIN_PREFIX_SHARE * link_bytes,
+        "only {stored_count} commits with a pause of {pause_duration:?} after {start_delay:?}"
+    );
+    fixture.cluster.world.run_for(SECOND);
+    fixture.cluster.world.run_call(fixture.writer, Lookup, keys).successful_blocks as f64
+        / stored_count as f64
+}
+
+/// The controls have no pause, and the same pause after the client has measured its round trip. See
+/// `journal/bugs/holes-in-cut-stores.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn cut_store_keeps_its_prefix_after_its_first_reply_was_delayed_by_100_ms() {
+    let pause_duration = 100 * MILLISECOND;
+    let controls =
+        [Duration::ZERO, pause_duration].map(|duration| measure_paused_store_share(SECOND / 5, duration));
+    assert!(
+        controls.iter().all(|&share| share >= MIN_PREFIX_SHARE),
+        "the controls' shares are {controls:.2?}"
+    );
+    let share = measure_paused_store_share(Duration::ZERO, pause_duration);
+    assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefix is {share:.2} of the committed blocks");
+}
+
 #[test]
 fn full_nodes_shorten_a_new_chain_only_from_its_end() {
     for seed in 0..4 {
