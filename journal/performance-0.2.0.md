@@ -30,7 +30,7 @@ highest load, the busiest link is 98 to 100% busy and the CPUs 82%. The next ste
 **Scaled down** to half the link rates (`--node-gbit 12.5 --host-gbit 50 --loads 0.5`, one seed), the CPUs are 45% busy and the ratio is 3.09.
 Host caches need more than 300 s of peak traffic to reach their steady state. With a warm-up of 120 s, kvfence holds 6.30, 6.06 and 5.62.
 
-![Restore p99 and prefix hit rate against load](../docs/images/load.svg)
+![Restore p99 and prefix hit rate against load](load-0.2.0.svg)
 
 Perfectly balanced links carry a load of 2.7 without host caches. On idle links, a restore of 80 uncached blocks takes 14.2 to 14.5 ms with
 kvfence and 14.0 to 14.1 ms with memcached; its bytes need 14.0 ms on the host's link.

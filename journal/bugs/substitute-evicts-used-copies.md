@@ -1,7 +1,7 @@
 # A substitute evicted first the copies that all clients read there
 
 Found by measuring the cost of faults again. With one slow node of 12, the prefix hit rate stayed at 0.79 to 0.80 against the usual 0.864.
-That cost 1,350 to 1,720 GPU seconds in 280 s, where a crash cost about 200. No hit was wrong. 78f19f5 did not have the fault.
+That cost 1,560 to 1,860 GPU seconds in 280 s, where a crash cost about 200. No hit was wrong. 78f19f5 did not have the fault.
 
 **Cause.** A slow node keeps its lease and pulls the substitutes' copies, while clients avoid it. A copy with a receipt was evicted first,
 so a full substitute dropped each block seconds after its store. A crashed, paused or cut-off node sends no receipts, and nodes with free memory evict nothing.
