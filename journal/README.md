@@ -160,6 +160,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Release measurements](release-measurements.md) | Which targets does 0.2.0 meet, and where is it slower than 0.1.0? |
 | [Results with replicas](results-with-replicas.md) | Which targets for speed are met, and what ends each workload's highest load? |
+| [Figures of 0.4.0](performance-0.4.0.md) | How does the release compare with 0.3.0 and with memcached? |
 | [The next target](next-target.md) | Do 48 nodes with disks serve 800 clients and 1,000 tenants? |
 | [4,000 clients on 480 nodes](scale-0.4.0.md) | Why do retries wait longer in a large ring, and why do clients close with a reset? |
 | [Results of fdd6f10](results-fdd6f10.md) | Which targets for speed and recomputation are met, and which faults are open? |
