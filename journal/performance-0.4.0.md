@@ -67,7 +67,47 @@ These ran on e0d23506 and c03780d7, shortly before the final commit, and nearly 
 ‡ In these two runs together, the virtual CPUs waited for the host for 1,835 s of 9,600.
 
 Several ratios are below the earlier ones, which had other seeds and machines. memcached's load depends on the seed: it was 1.10 in the earlier run of `shared-12`.
-But kvfence's own load is lower too on `zipf-0.6` (3.29 before), `shared-12` (7.68) and `conversations` (2.3). These were not run alternately, so a slowdown is not excluded.
+But kvfence's own load is lower too on `zipf-0.6` (3.29 before), `shared-12` (7.68) and `conversations` (2.3). [Alternate runs](#conversations-and-zipf-06-in-both-releases) confirm a slowdown since 0.3.0 on `conversations`, and show none on `zipf-0.6`.
+`shared-12` was not run alternately, so a slowdown is not excluded there.
+
+## Conversations and Zipf 0.6 in both releases
+
+78f19f5 and 520502ac, which has the programs of 4f5b1c8e, ran alternately on one machine, each with its own `kvfence-bench` and its own runs of memcached.
+The warm-up was 30 s on `conversations` and 120 s on `zipf-0.6`. Cells list the seeds 40501 to 40503. These runs replace the two single runs above in the manual.
+
+| | 78f19f5 | 520502ac |
+|---|---|---|
+| `conversations`: highest load | 2.45, 2.36, 2.43 | **2.34, 2.11, 2.32** |
+| memcached's | 2.47, 2.51, 2.54 | 2.46, 2.39, 2.31 |
+| Over memcached's | 0.99, 0.94, 0.95 | 0.95, **0.88**, 1.00 |
+| CPU use in the second step, at loads within 2% of each other | 0.57, 0.53, 0.51 | **0.69, 0.62, 0.62** |
+| `zipf-0.6`: highest load | 3.21, 2.95, 2.88 | 3.35, 3.29, 2.98 |
+| memcached's | 2.29, 2.36, 2.38 | 2.30, 2.36, 2.26 |
+| Over memcached's | 1.40, 1.25, 1.21 | 1.46, 1.39, 1.32 |
+| CPU use in the second step, at loads within 6% of each other | 0.59, 0.52, 0.57 | **0.67, 0.67, 0.72** |
+| Seconds that the virtual CPUs waited for the host | 14, 24, 7 | 7, 13, 8 |
+
+- **`conversations` holds 4 to 11% less than in 0.3.0**, in all three pairs. That is only one or two steps of the search, and memcached's own result differs by up to 9% within a pair.
+  But in the second step, memcached's CPU use does not rise, whereas **kvfence's is 17 to 22% higher**, and its p99 is 9 to 28% higher. The cause was not isolated, and no code was changed.
+- **`zipf-0.6` holds 3 to 12% more**, although it takes 14 to 29% more CPU time. The ratio of 1.07 above, from a busy host, did not recur.
+- With the CPUs over 90% busy, `zipf-0.6` fell to a hit rate of 0.76 to 0.80 and over 1% of its writes failed, at loads of 3.29 to 3.69. The one step of 0.3.0 above 3.4 kept 0.84 and its writes.
+
+The steps are load:p99 in ms, by rising load. Bold steps failed, and † marks `MACHINE-LIMITED`.
+
+| Workload, system | Seed | 78f19f5 | 520502ac |
+|---|---|---|---|
+| `conversations`, kvfence | 40501 | 1:48 2.23:188 2.45:247 **2.58:274 2.71:291** | 1:53 2.22:240 2.34:176 **2.45:289** |
+| | 40502 | 1:51 2.04:110 2.25:177 2.36:188 **2.48:264** | 1:52 2.01:120 2.11:162 **2.22:256** |
+| | 40503 | 1:47 2.10:130 2.31:170 2.43:245 **2.55:281** | 1:46 2.10:158 2.32:197 **2.44:291† 2.56:377†** |
+| memcached | 40501 | 1:60 2.35:119 2.47:144 **2.59:446** | 1:29 2.35:114 2.46:144 **2.59:440** |
+| | 40502 | 1:32 2.39:129 2.51:250 **2.63:827** | 1:31 2.39:133 **2.51:256 2.64:860** |
+| | 40503 | 1:35 2.30:101 2.54:247 **2.67:737 2.80:1004** | 1:36 2.31:101 **2.43:348 2.55:268** |
+| `zipf-0.6`, kvfence | 40501 | 1:40 2.91:170 3.21:246 **3.37:262 3.54:283†** | 1:34 2.76:86 3.04:107 3.35:183† **3.52:258† 3.69:770†** |
+| | 40502 | 1:42 2.55:105 2.81:162 2.95:148 **3.10:254** | 1:41 2.58:86 2.84:92 3.13:162 3.29:230 **3.45:532†** |
+| | 40503 | 1:42 2.74:118 2.88:177 **3.02:253** | 1:36 2.70:91 2.98:101 **3.13:256 3.29:569†** |
+| memcached | 40501 | 1:28 2.29:160 **2.41:432 2.53:1004** | 1:28 2.30:174 **2.42:465 2.54:1004** |
+| | 40502 | 1:34 2.36:182 **2.47:614 2.60:999** | 1:30 2.36:184 **2.47:492 2.60:1004** |
+| | 40503 | 1:29 2.26:89 2.38:246 **2.50:557** | 1:30 2.26:87 **2.38:251 2.49:541** |
 
 ## Operations and faults
 
