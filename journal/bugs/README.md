@@ -235,3 +235,4 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [A mutation was missed by chance](mutation-missed-by-chance.md)
 - [A node with a full link announced no wait](routes-hide-a-full-link.md)
 - [A substitute evicted first the copies that all clients read there](substitute-evicts-used-copies.md)
+- [A test's nodes joined another coordinator](coordinator-port-reused.md)

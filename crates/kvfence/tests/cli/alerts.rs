@@ -139,7 +139,7 @@ fn killed_node() {
 #[test]
 fn lost_membership_store() {
     let mut scenario = Scenario::start(2, "--outage-limit=0s");
-    scenario.cluster.get_coordinator_process().unwrap().kill().unwrap();
+    let _port = kill_coordinator(&mut scenario.cluster);
     scenario.wait_for_sum("phase=\"fenced\"", 2.0);
     scenario.expect_alerts(&["KvfenceStoreUnreachable", "KvfenceNodeFenced", "KvfenceClusterDegraded"]);
 }

@@ -73,6 +73,16 @@ pub fn create_cluster_config(node_count: usize, flags: &str) -> ClusterConfig {
     ClusterConfig { threads_per_node: Some(1), node_arguments, ..config }
 }
 
+/// Returns a socket that holds the coordinator's port and refuses connections. Otherwise another test's coordinator
+/// can get that port, and the nodes join it.
+pub fn kill_coordinator(cluster: &mut LocalCluster) -> tokio::net::TcpSocket {
+    cluster.get_coordinator_process().unwrap().kill().unwrap();
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(cluster.coordinator.as_ref().unwrap().address.parse().unwrap()).unwrap();
+    socket
+}
+
 /// Returns the `nodes` of `kvfence status --json`.
 pub fn fetch_members(seeds: &[String]) -> Vec<Value> {
     let status = expect_json(&mut create_command(&format!("status --json --seeds {}", seeds.join(","))));
