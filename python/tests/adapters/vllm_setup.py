@@ -5,6 +5,7 @@ import copy
 import os
 import tempfile
 import uuid
+from dataclasses import dataclass
 from pathlib import Path
 from unittest import mock
 
@@ -54,6 +55,18 @@ if HAS_OFFLOADING:
     import vllm_cpu_runtime
 
     vllm_cpu_runtime.install_runtime()
+
+
+@dataclass(frozen=True)
+class Layer:
+    """A kind of layer with its own sizes. vLLM gives a layer with smaller heads more tokens for each page."""
+
+    page_tokens: int = PAGE_TOKENS
+    # `None` for full attention.
+    window_tokens: int | None = None
+
+    def __str__(self):
+        return f"{self.page_tokens}_{self.window_tokens}"
 
 
 def save_model(directory, seed=1, model_type="llama", **fields):
@@ -137,7 +150,7 @@ def create_worker_connector(config, cache_config):
 def create_caches(config, stages, page_count, head_size):
     """Return the scheduler's `KVCacheConfig`, and that of each worker with its tensors.
 
-    `stages` has the kinds of the layers of each worker, such as "full", "mla", "window" or "mamba".
+    `stages` has the kinds of the layers of each worker, such as "full", "mamba" or a `Layer`.
     """
     config.kv_transfer_config.engine_id = uuid.uuid4().hex
     config.cache_config.num_gpu_blocks = config.cache_config.num_gpu_blocks_override = page_count
@@ -184,6 +197,13 @@ def create_caches(config, stages, page_count, head_size):
             mamba, enable_prefix_caching=True, num_speculative_blocks=config.num_speculative_tokens
         ),
     }
+    for layer in {each for stage in stages for each in stage if isinstance(each, Layer)}:
+        spec = interface.AttentionSpec(**shape | {"head_size": head_size * PAGE_TOKENS // layer.page_tokens})
+        layers[layer] = (
+            managers.SlidingWindowManager.layer_config(spec, sliding_window=layer.window_tokens)
+            if layer.window_tokens
+            else managers.FullAttentionManager.layer_config(spec)
+        )
     indices = iter(range(100))
     layer_configs = [{f"layers.{next(indices)}.{kind}": layers[kind] for kind in stage} for stage in stages]
     config.cache_config.kv_cache_layout = "LBHNC"

@@ -117,15 +117,22 @@ class Engine:
     def _create_workers(self, stages, page_count, head_size):
         self._cache_config, caches = setup.create_caches(self.config, stages, page_count, head_size)
         self.workers, self._layers = [], []
+        # By the last part of a layer's name: the number of earlier tokens that a forward pass reads.
+        self._read_counts = {"window": WINDOW_TOKENS - 1} | {
+            str(each): each.window_tokens - 1
+            for each in itertools.chain(*stages)
+            if isinstance(each, setup.Layer) and each.window_tokens
+        }
         for rank, (cache_config, tensors) in enumerate(caches):
             config = copy.deepcopy(self.config)
             config.parallel_config.rank = rank
             self.workers.append(setup.create_worker_connector(config, cache_config))
             self.workers[-1].register_kv_caches(tensors)
             for group_id, group in enumerate(cache_config.kv_cache_groups):
+                page_tokens = list_groups(cache_config)[group_id].page_tokens
                 for name in group.layer_names:
                     # Indexed by page, token and word. The first and last words hold the state.
-                    words = tensors[name].view(torch.int64).view(page_count, PAGE_TOKENS, -1).numpy()
+                    words = tensors[name].view(torch.int64).view(page_count, page_tokens, -1).numpy()
                     self._layers.append((f"{rank}.{name}", group_id, words))
 
     def add_request(self, prompt, output_count=1, *, content=None, extra_args=None, **fields):
@@ -293,20 +300,21 @@ class Engine:
         for name, group_id, words in self._layers:
             states, page_ids = self._compute_states(run, name), np.array(page_tables[group_id])
             read, written = np.arange(start), np.arange(start, end)
-            if name.endswith("window"):
-                read = read[-(WINDOW_TOKENS - 1) :]
+            page_tokens = words.shape[1]
+            if read_count := self._read_counts.get(name.rpartition(".")[2]):
+                read = read[-read_count:]
             if name.endswith("chunked"):
                 read = read[start - start % setup.CHUNK_TOKENS :]
-            slots = np.arange(end) % PAGE_TOKENS
+            slots = np.arange(end) % page_tokens
             if name.endswith("mamba"):
                 # A page has one state, that of the last token that was computed in it.
                 read, written, slots = read[-1:], written[-1:], np.zeros(end, int)
-            found = words[page_ids[read // PAGE_TOKENS], slots[read]][:, [0, -1]]
+            found = words[page_ids[read // page_tokens], slots[read]][:, [0, -1]]
             if (found != states[read, None]).any():
                 self.wrong_reads.append((request_id, name, start))
                 states[:] = WRONG_STATE
             states[accepted_end:] = WRONG_STATE
-            words[page_ids[written // PAGE_TOKENS], slots[written]] = states[written, None]
+            words[page_ids[written // page_tokens], slots[written]] = states[written, None]
         return run.tokens[first_draft : accepted_end + 1] if end >= run.request.num_tokens else []
 
 

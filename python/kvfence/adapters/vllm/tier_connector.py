@@ -49,15 +49,16 @@ from kvfence.adapters.vllm.segmented_loads import install_segment_hook
 from kvfence.adapters.vllm.siblings import has_consumer_sibling
 from kvfence.adapters.vllm.state_dtypes import RowChecker, RowRange, list_row_ranges
 from kvfence.adapters.vllm.store_offers import install_offer_filter
-from kvfence.adapters.vllm.window_chunks import install_chunk_filter
+from kvfence.adapters.vllm.window_chunks import install_chunk_filter, install_hit_filter
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
 from kvfence.adapters.vllm.written_pages import are_pages_finite
 from kvfence.adapters.vllm.zeroing import flush_stores_before_zeroing, request_page_zeroing
 
 _logger = logging.getLogger("vllm.kvfence")
 
-# Incremented when the order of bytes within a block changes.
-_BLOCK_FORMAT = 1
+# Incremented when the order of bytes within a block changes, or the pages that a block is certain to hold.
+# An engine of format 1 can read unfilled pages, and store the state that it computes from them.
+_BLOCK_FORMAT = 2
 
 
 @dataclass
@@ -127,6 +128,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         else:
             self._engine_scheduler = find_caller_variable("self", "Scheduler")
             install_chunk_filter()
+            install_hit_filter(self.scheduler)
             install_limit_filter()
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
             (self._tier,) = self.scheduler.manager.secondary_tiers
