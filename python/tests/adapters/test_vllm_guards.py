@@ -32,6 +32,7 @@ from vllm.v1.worker.gpu_worker import Worker
 import kvfence
 from kvfence.adapters.status import DISABLED_METRIC
 from kvfence.adapters.vllm import acceptance, worker_guard
+from kvfence.adapters.vllm.buffer_files import derive_buffer_id
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.testing import LocalCluster
 
@@ -382,7 +383,7 @@ def test_window_chunk_with_absent_pages_is_not_stored(cluster, tenant, model_dir
 @tier_only
 def test_running_engine_has_no_file_in_shared_memory(config):
     with Engine(config) as engine:
-        assert not list(Path("/dev/shm").glob(f"*{engine.config.kv_transfer_config.engine_id}*"))
+        assert not list(Path("/dev/shm").glob(f"*{derive_buffer_id(engine.config)}*"))
 
 
 @pytest.mark.parametrize("route", [setup.DIRECT])

@@ -1,17 +1,58 @@
-"""Removes the files of vLLM's host buffer, which vLLM leaves in shared memory if the engine is killed.
+"""Names, verifies and removes the files of vLLM's host buffer. `region` is a `SharedOffloadRegion`.
 
+vLLM opens or creates the files by name, and leaves them in shared memory if the engine is killed.
 The processes of a starting engine find the buffer by its path, and hold a shared lock on a file beside it.
 Once all have mapped it, the files are unlinked. If the engine dies before that, its lock is free, and the
 next engine on the host removes its files.
+
+No name proves who has mapped a file. So a scheduler locks the file that it has mapped, and starts only if
+each of its workers has mapped the same files. A worker writes only what its scheduler has planned.
 """
 
 import contextlib
 import fcntl
 import glob
 import os
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
+
+from kvfence.adapters.common import compute_digest
 
 _LOCK_PREFIX = "kvfence-starting-"
+
+
+def derive_buffer_id(config: Any) -> str:
+    """Return the `engine_id` that names the buffer. Replicas can have one id, but not one `instance_id`."""
+    return f"kvfence-{compute_digest(config.kv_transfer_config.engine_id, config.instance_id)[:32]}"
+
+
+def list_mapped_files(region: Any) -> list[str]:
+    """Return the id of each file that `region` maps. No other file has that id while it is mapped."""
+    start = region._base.data_ptr()
+    boot_id, file_ids = Path("/proc/sys/kernel/random/boot_id").read_text().strip(), []
+    for line in Path("/proc/self/maps").read_text(errors="replace").split("\n")[:-1]:
+        addresses, _, _, device, inode, *_ = line.split(maxsplit=5)
+        first, end = (int(each, 16) for each in addresses.split("-"))
+        if first < start + region.total_size_bytes and end > start:
+            file_ids.append(f"{boot_id} {device} {inode}")
+    return list(dict.fromkeys(file_ids))
+
+
+def claim_buffer(region: Any, worker_files: Iterable[list[str]]) -> None:
+    """Make the scheduler's `region` exclusive. `worker_files` has each worker's `list_mapped_files`."""
+    files = list_mapped_files(region)
+    if any(each != files for each in worker_files):
+        raise ValueError(
+            f"the scheduler and a worker have mapped different files as the host buffer {region.mmap_path}: "
+            "run them with one /dev/shm, and let no program remove its files while the engine starts"
+        )
+    try:
+        fcntl.flock(region.fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise ValueError(
+            f"another engine uses the host buffer {region.mmap_path}: start this one again"
+        ) from None
 
 
 class BufferFiles:

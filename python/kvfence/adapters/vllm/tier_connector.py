@@ -31,7 +31,7 @@ from kvfence.adapters.common import compute_digest, describe_extras, find_caller
 from kvfence.adapters.vllm.acceptance import OFFLOADING_COVERAGE, check_configuration, get_setting
 from kvfence.adapters.vllm.audit_pages import compare_pages
 from kvfence.adapters.vllm.audit_requests import AuditRequests
-from kvfence.adapters.vllm.buffer_files import BufferFiles
+from kvfence.adapters.vllm.buffer_files import BufferFiles, claim_buffer, derive_buffer_id, list_mapped_files
 from kvfence.adapters.vllm.groups import MAMBA, list_groups
 from kvfence.adapters.vllm.identity import describe_worker, get_model_version, list_settings, merge_values
 from kvfence.adapters.vllm.lora_restarts import install_restart_hook
@@ -67,6 +67,7 @@ class _Handshake(KVConnectorHandshakeMetadata):
     row_ranges: list[RowRange]
     is_model_bounded: bool
     settings: dict[str, dict[str, str]]
+    buffer_files: list[str]
 
 
 @dataclass
@@ -116,7 +117,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         request_page_zeroing(kv_cache_config)
         self._is_decode_engine = has_consumer_sibling(vllm_config)
         self._pages_per_chunk = choose_pages_per_chunk(vllm_config, kv_cache_config, self._options)
-        self._buffer_files = BufferFiles(Path(SHM_PATH), vllm_config.kv_transfer_config.engine_id)
+        self._buffer_files = BufferFiles(Path(SHM_PATH), derive_buffer_id(vllm_config))
         super().__init__(_translate_config(vllm_config, self._pages_per_chunk), role, kv_cache_config)
         self._client: kvfence.Client | None = None
         # By request id: the adapters of the loads that the scheduler has planned, or that the worker runs.
@@ -168,6 +169,8 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             raise ValueError(
                 f"kvfence received {len(metadata)} handshakes, expected {config.parallel_config.world_size}"
             )
+        region = self.scheduler.manager.primary_tier._mmap_region
+        claim_buffer(region, (each.buffer_files for each in metadata.values()))
         workers = [metadata[rank].fields for rank in sorted(metadata)]
         row_format = RowFormat.choose(self._tier.block_size_bytes)
         offloading = self._tier.offloading_config
@@ -300,6 +303,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
                 list_row_ranges(self.connector_worker, self._kv_caches),
                 self._worker_guard.is_model_bounded,
                 list_settings(self._vllm_config),
+                list_mapped_files(self.connector_worker.worker._endpoint._mmap_region),
             )
         return self._handshake
 
@@ -359,6 +363,7 @@ def _translate_config(config: Any, pages_per_chunk: int) -> Any:
     """Return a copy of `config` with the settings of `OffloadingConnector`, which users cannot change."""
     translated = copy.copy(config)
     translated.kv_transfer_config = copy.copy(config.kv_transfer_config)
+    translated.kv_transfer_config.engine_id = derive_buffer_id(config)
     translated.kv_transfer_config.kv_connector_extra_config = {
         "spec_name": "TieringOffloadingSpec",
         "cpu_bytes_to_use": _parse_options(config).host_buffer_bytes,
