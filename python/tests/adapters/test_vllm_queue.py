@@ -116,6 +116,57 @@ def test_segments_hold_only_correct_state_under_preemption_and_aborts(create_con
             assert pool.get_num_free_blocks() == len(pool.blocks) - 1
 
 
+@setup.requires_offloading
+@pytest.mark.parametrize("seed", range(2 * SEED_COUNT))
+def test_segmented_loads_end_under_the_limits_of_the_scheduler(create_config, seed):
+    generator = random.Random(seed)
+    arguments = {
+        "scheduling_policy": generator.choice(["priority", "priority", "fcfs"]),
+        "max_num_inflight_kv_loads": generator.choice([None, 1, 1, 2]),
+        "max_async_kv_loads_per_step": generator.choice([None, None, 1]),
+        "max_num_seqs": generator.choice([1, 2, 4]),
+    }
+    settings = {"host_buffer_bytes": generator.choice([3, 5, 8, 14]) * BLOCK_BYTES}
+    shared = create_prompt(seed, generator.choice([0, 200, 400]))
+    prompts = [(shared + create_prompt(f"{seed} {index}", 450))[:450] for index in range(3)]
+    with Engine(create_config(setup.OFFLOADING)) as writer:
+        for prompt in prompts:
+            writer.run_prompt(prompt)
+    overlap, config = generator.choice([1, 2]), create_config(setup.OFFLOADING, settings, **arguments)
+    config.scheduler_config.async_scheduling = overlap > 1
+    with Engine(config, page_count=generator.randrange(38, 70), overlap=overlap) as engine:
+        for _ in range(3):
+            run_random_workload(engine, prompts, generator)
+            engine.scheduler.reset_prefix_cache()
+        assert not engine.wrong_reads
+
+
+@setup.requires_offloading
+def test_request_between_segments_is_no_load_in_flight(create_config):
+    arguments = {"scheduling_policy": "priority", "max_num_inflight_kv_loads": 1}
+    config = create_config(setup.OFFLOADING, {"host_buffer_bytes": 3 * BLOCK_BYTES}, **arguments)
+    with Engine(create_config(setup.OFFLOADING)) as writer:
+        writer.run_prompt(PROMPTS[0])
+    with Engine(config) as engine:
+        runs = [engine.add_request(PROMPTS[0], priority=1)]
+        while runs[0].request.status != RequestStatus.WAITING_FOR_REMOTE_KVS:
+            engine.run_step()
+        runs.append(engine.add_request(PROMPTS[0], priority=0))
+        engine.run_until_idle()
+    assert all(run.request.is_finished() for run in runs)
+
+
+@setup.requires_offloading
+@pytest.mark.parametrize("limit", ["all", [1], {"tokens": 1}, float("nan"), float("inf")], ids=repr)
+def test_malformed_limit_is_answered_while_all_rows_are_pinned(create_config, monkeypatch, limit):
+    with Engine(create_config(setup.OFFLOADING)) as engine:
+        buffer = engine.get_connector().scheduler.manager.primary_tier
+        monkeypatch.setattr(buffer, "get_num_available_chunks", lambda: 0)
+        assert (
+            engine.run_prompt(PROMPTS[0], extra_args={"kv_transfer_params": {"max_load_tokens": limit}}) == 0
+        )
+
+
 def test_only_a_request_that_needs_further_rows_waits_behind_a_deferred_one():
     reservations = RowReservations(lambda: 3)
     requests = {

@@ -163,9 +163,9 @@ def discard_position_delta(request: Any) -> None:
 
 
 def get_token_limit(request: Any, name: str) -> int:
-    """Return the limit `name` in `kv_transfer_params`. In a cacheable request it is a count or `None`."""
+    """Return the limit `name` in `kv_transfer_params`. Like vLLM, it ignores a value that is no count."""
     limit = (getattr(request, "kv_transfer_params", None) or {}).get(name)
-    return int(request.num_tokens if limit is None else limit)
+    return int(request.num_tokens if limit is None or not _is_count(limit) else limit)
 
 
 def skips_loads(request: Any) -> bool:

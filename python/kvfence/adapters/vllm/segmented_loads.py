@@ -18,7 +18,8 @@ def install_segment_hook(start_next_segment: Callable[[Any, int], bool]) -> None
     scheduler = find_caller_variable("self", "Scheduler")
     if scheduler is None:
         raise ValueError("KvfenceOffloadingConnector must be created by vLLM's Scheduler")
-    finish_load, reserve_pages = scheduler._update_waiting_for_remote_kv, scheduler._reserve_parked
+    finish_load = scheduler._update_waiting_for_remote_kv
+    promote_request = scheduler._handle_blocked_waiting_request
 
     def finish_segment(request: Any) -> None:
         has_failed = request.request_id in scheduler.failed_recving_kv_req_ids
@@ -30,12 +31,19 @@ def install_segment_hook(start_next_segment: Callable[[Any, int], bool]) -> None
             scheduler.kv_cache_manager.free(request)
             request.num_computed_tokens = 0
 
-    def reserve_if_admitted(request: Any) -> None:
-        """vLLM admits a load only beside all reservations, so the request's own could block it forever."""
-        if request.num_computed_tokens:
-            reserve_pages(request)
-        else:
-            scheduler._unreserve_parked(request)
+    def requeue_without_pages(request: Any) -> bool:
+        """Return whether vLLM may schedule `request` now. If not, vLLM queues one without pages as new.
+
+        vLLM treats a request whose load has ended as one with pages: it reserves more for it, counts it as a
+        load in flight, and schedules no other request before it. Each could block its next load forever.
+        """
+        was_loading = request.status.name == "WAITING_FOR_REMOTE_KVS"
+        is_ready = bool(promote_request(request))
+        if not (was_loading and is_ready) or request.num_computed_tokens:
+            return is_ready
+        scheduler._unreserve_parked(request)
+        scheduler._set_kv_fetch_stage(request, None)
+        return False
 
     scheduler._update_waiting_for_remote_kv = finish_segment
-    scheduler._reserve_parked = reserve_if_admitted
+    scheduler._handle_blocked_waiting_request = requeue_without_pages
