@@ -1,7 +1,11 @@
 """A store and a prefetch can each stage a copy of one key in L1, which keeps the first to finish."""
 
+import itertools
+import subprocess
 import time
+from contextlib import closing
 from dataclasses import replace
+from types import SimpleNamespace
 
 from support import wait_until
 from test_lmcache import CHUNKS, LAYOUT, create_keys, settings, start_manager, write_chunks  # noqa: F401
@@ -11,9 +15,11 @@ from lmcache.v1.distributed.api import GroupedObjectKeys, PrefetchTaskSpec
 from lmcache.v1.distributed.key_codec import encode_storage_key
 from lmcache.v1.distributed.storage_manager import l1_owners_of
 
+from kvfence.adapters.common import view_bytes
 from kvfence.adapters.lmcache import KvfenceConnector
-from kvfence.adapters.lmcache.chunk_times import STATE_TIME_OPTION, install_chunk_times
+from kvfence.adapters.lmcache.chunk_times import STATE_TIME_OPTION, ChunkTimes, install_chunk_times
 from kvfence.adapters.state_time import PortableTime
+from kvfence.testing import find_executable
 
 # The plugin assigns the time 0 to engine state from before the server's start.
 OLD_STATE_ATTRIBUTES = {STATE_TIME_OPTION: list(PortableTime.from_state_time(0.0))}
@@ -52,3 +58,30 @@ def test_chunk_does_not_inherit_the_state_time_of_a_deleted_one(settings):  # no
         start_time = time.monotonic()
         assert manager.reserve_write([key], LAYOUT)
         assert get_state_time(key) >= start_time
+
+
+def test_cutoff_advances_only_once_the_cluster_accepts_new_state(cluster, settings, monkeypatch):  # noqa: F811
+    """A clock that stays before a purge makes the cluster refuse new state, as a waiting purge does."""
+    with closing(KvfenceConnector(**settings)) as connector:
+        times = connector._times = ChunkTimes()
+        clock = SimpleNamespace(monotonic=itertools.count(time.monotonic(), 1e-6).__next__)
+        command = [find_executable(), "purge", "--seeds", ",".join(cluster.seeds)]
+        subprocess.run([*command, "--tenant", settings["tenant"]], check=True)
+
+        def is_stored():
+            connector.submit_batch_set([encode_storage_key(create_keys()[0])], [view_bytes(CHUNKS[0])])
+            completions = []
+            wait_until(lambda: completions.extend(connector.drain_completions()) or completions)
+            wait_until(
+                lambda: connector.drain_completions() or not connector._outdated_state.has_pending_refusals()
+            )
+            return completions[0].is_ok
+
+        with monkeypatch.context() as patch:
+            patch.setattr("kvfence.adapters.outdated_state.time", clock)
+            assert (is_stored(), times.cutoff_unix_milliseconds) == (False, 0)
+        assert not is_stored()
+        cutoff = times.cutoff_unix_milliseconds
+        assert cutoff > 0
+        # Further refusals of the earlier state discard nothing that was computed since.
+        assert (is_stored(), times.cutoff_unix_milliseconds) == (False, cutoff)

@@ -1,6 +1,9 @@
 """State that an engine holds from before a purge."""
 
+import itertools
+import time
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 from test_vllm_guards import purge_tenant
 from test_vllm_scheduler import create_config, model_directory  # noqa: F401
@@ -62,3 +65,25 @@ def test_continuation_of_a_purged_prefix_is_not_stored(cluster, tenant, create_c
             writer.run_prompt([*PREFIX, 3])
         engine.run_prompt(PROMPT)
     assert count_hit_tokens(config, [["full"]], PROMPT, None) == len(PREFIX)
+
+
+def test_state_is_evicted_only_once_the_cluster_accepts_new_state(
+    cluster, tenant, create_config, monkeypatch, subtests
+):
+    """A clock that stays before a purge makes the cluster refuse new state, as a waiting purge does."""
+    with ExitStack() as stack:
+        routes = {"direct": DIRECT} | ({"tier": OFFLOADING} if HAS_OFFLOADING else {})
+        engines = {name: stack.enter_context(Engine(create_config(each))) for name, each in routes.items()}
+        clock = SimpleNamespace(monotonic=itertools.count(time.monotonic(), 1e-6).__next__)
+        purge_tenant(cluster, tenant)
+        for name, engine in engines.items():
+            with subtests.test(name):
+                with monkeypatch.context() as patch:
+                    for module_name in ("vllm.page_times", "outdated_state"):
+                        patch.setattr(f"kvfence.adapters.{module_name}.time", clock)
+                    assert [engine.run_prompt(PROMPT) for _ in range(3)] == [0, HIT_TOKENS, HIT_TOKENS]
+                # The purge has ended. No other prompt shows that, and the old state is still not stored.
+                assert engine.run_prompt(PROMPT) == HIT_TOKENS
+                assert count_hit_tokens(engine.config, [["full"]], PROMPT, None) == 0
+                assert engine.run_prompt(PROMPT) == 0
+                assert count_hit_tokens(engine.config, [["full"]], PROMPT, None) == HIT_TOKENS

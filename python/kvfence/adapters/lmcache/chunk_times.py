@@ -34,7 +34,7 @@ _MAX_LOAD_COUNT = 1 << 12
 class ChunkTimes:
     """State times by LMCache's key string. An unknown chunk is as old as this object.
 
-    The *cutoff* is the time of the last outdated store. L1 and the engines discard the state from before it.
+    The cluster accepts state from the *cutoff* on. L1 and the engines discard the state from before it.
     """
 
     def __init__(self) -> None:
@@ -84,9 +84,11 @@ class ChunkTimes:
             state_time = min([state_time, *(each for _, each in self._loads[index : index + 1])])
         self.set_time(names, state_time)
 
-    def record_outdated_store(self) -> None:
-        """Move the cutoff to the present, because the time of the purge is not known."""
-        self._cutoff_time, self.cutoff_unix_milliseconds = time.monotonic(), int(time.time() * 1000)
+    def advance_cutoff(self, state_time: float) -> None:
+        """Call it when the cluster has refused earlier state, and accepts that of `state_time`."""
+        if state_time > self._cutoff_time:
+            unix_time = time.time() - (time.monotonic() - state_time)
+            self._cutoff_time, self.cutoff_unix_milliseconds = state_time, int(unix_time * 1000)
 
     def delete_outdated_chunks(self, manager: Any, keys: list[Any]) -> set[Any]:
         """Delete the `ObjectKey`s in `keys` that precede the cutoff from L1, and return the locked ones."""

@@ -22,6 +22,7 @@ import kvfence
 from kvfence._native import is_finite
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, find_caller_variable
+from kvfence.adapters.outdated_state import OutdatedState
 from kvfence.adapters.releases import Releases, find_untested_release
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
@@ -130,10 +131,13 @@ class KvfenceConnector:
         self._collector = ClientCollector(self._client, {"adapter": str(next(_adapter_numbers))})
         prometheus_client.REGISTRY.register(self._collector)
         self._queue = kvfence.CompletionQueue()
+        self._outdated_state = OutdatedState(self._client, self._identity, completion_queue=self._queue)
         self._batch_ids = itertools.count(1)
         # Held during submission, so that a batch is in `_batches` before it can be drained.
         self._lock = threading.Lock()
         self._batches: dict[kvfence.Handle, _Batch] = {}
+        # The state time of each running store.
+        self._state_times: dict[kvfence.Handle, float] = {}
         self._last_refusal = self._release_error
 
     def event_fd(self) -> int:
@@ -171,22 +175,30 @@ class KvfenceConnector:
                 else:
                     dropped_indices.append(index)
                     self._status.record_bypass(NON_FINITE_STATUS)
-            return self._client.submit_background_store(
-                self._derive_keys(finite_keys).with_state_time(self._times.get_time(finite_keys)),
+            state_time = self._times.get_time(finite_keys)
+            handle = self._client.submit_background_store(
+                self._derive_keys(finite_keys).with_state_time(state_time),
                 finite_buffers,
                 copy=False,
                 completion_queue=self._queue,
             )
+            self._state_times[handle] = state_time
+            return handle
 
         return self._submit_batch(keys, submit_store, is_store=True, dropped_indices=dropped_indices)
 
     def drain_completions(self) -> list[Completion]:
         """Return the batches that ended since the last call."""
         with self._lock:
-            ended = [(self._batches.pop(handle), handle.result()) for handle in self._queue.drain()]
-        if any(batch.is_store and OUTDATED_STATUS in list_statuses(outcome) for batch, outcome in ended):
-            self._times.record_outdated_store()
-        return [_create_completion(batch, outcome) for batch, outcome in ended]
+            # The other handles are the probes of `OutdatedState`.
+            handles = [each for each in self._queue.drain() if each in self._batches]
+            for handle in handles:
+                state_time = self._state_times.pop(handle, None)
+                if state_time is not None and OUTDATED_STATUS in list_statuses(handle.result()):
+                    self._outdated_state.record_refusal(state_time)
+            if self._outdated_state.take_evictable_times():
+                self._times.advance_cutoff(self._outdated_state.accepted_time)
+            return [_create_completion(self._batches.pop(each), each.result()) for each in handles]
 
     def close(self) -> None:
         """Cancel all batches. No buffer is touched afterwards."""

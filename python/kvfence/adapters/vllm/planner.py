@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import kvfence
+from kvfence.adapters.outdated_state import OutdatedState
 from kvfence.adapters.state_time import PortableTime
 from kvfence.adapters.vllm.first_lookups import FirstLookups
 from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, derive_keys
@@ -102,6 +103,8 @@ class Planner:
         self._store_ids = itertools.count()
         self._pending_stores: dict[int, _PendingStore] = {}
         self._pending_store_bytes = 0
+        timeout = options.get_transfer_timeout(self._block_bytes)
+        self._outdated_state = OutdatedState(client, identities[0], timeout)
 
     def add_request(self, request: Any) -> None:
         """Record `request` and its lookups, which have usually ended by now."""
@@ -177,6 +180,8 @@ class Planner:
             if self._guard.may_depend_on_nan(state_time):
                 plan.non_finite_store_ids.add(store_id)
                 self._guard.page_times.evict_pages(state_time)
+        for state_time in self._outdated_state.take_evictable_times():
+            self._guard.page_times.evict_pages(state_time)
         return plan
 
     def finish_request(self, request: Any) -> None:
@@ -196,7 +201,7 @@ class Planner:
         for store_id, worker_count in report.ended_stores.items():
             store = self._pending_stores[store_id]
             if store_id in report.outdated_store_ids:
-                self._guard.page_times.evict_pages(store.state_time)
+                self._outdated_state.record_refusal(store.state_time)
             store.remaining_workers -= worker_count
             if store.remaining_workers == 0:
                 del self._pending_stores[store_id]
@@ -205,8 +210,8 @@ class Planner:
                 self._pool.free_blocks(reversed(store.pinned_pages))
 
     def has_pending_stores(self) -> bool:
-        """Return whether the engine must keep stepping to start or unpin a store."""
-        return bool(self._pending_stores)
+        """Return whether the engine must keep stepping to start or unpin a store, or after its refusal."""
+        return bool(self._pending_stores) or self._outdated_state.has_pending_refusals()
 
     def _start_lookups(self, request: Any) -> list[kvfence.Handle]:
         adapter = self._guard.find_adapter(request)

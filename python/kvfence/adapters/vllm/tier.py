@@ -32,6 +32,7 @@ from vllm.v1.metrics.cache_hit_source import CacheHitSource
 import kvfence
 from kvfence.adapters.audits import log_committed_blocks
 from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES
+from kvfence.adapters.outdated_state import OutdatedState
 from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.announcements import Announcements
 from kvfence.adapters.vllm.first_lookups import FirstLookups
@@ -116,7 +117,7 @@ class KvfenceTier(SecondaryTierManager):
         self._has_events = offloading_spec.kv_events_config.enable_kv_cache_events
         self._requests: dict[str, _RequestState] = {}
         self._jobs: list[_Job] = []
-        self._outdated_times: set[float] = set()
+        self._non_finite_times: set[float] = set()
         self._announcements: Announcements | None = None
         self._row_counts: Counter[tuple[str, str]] = Counter()
 
@@ -125,6 +126,7 @@ class KvfenceTier(SecondaryTierManager):
         rows: RowClient,
         row_times: RowTimes,
         row_checker: RowChecker,
+        outdated_state: OutdatedState,
         guard: SchedulerGuard,
         options: Options,
         window_row_counts: Mapping[int, int | None],
@@ -135,7 +137,7 @@ class KvfenceTier(SecondaryTierManager):
         """
         self._window_row_counts = window_row_counts
         self._rows, self._row_times, self._guard, self._options = rows, row_times, guard, options
-        self._row_checker = row_checker
+        self._row_checker, self._outdated_state = row_checker, outdated_state
         self._first_lookups = FirstLookups(guard, self._start_first_lookups)
         if self._has_events:
             self._announcements = Announcements(rows, options.get_transfer_timeout(0))
@@ -257,8 +259,9 @@ class KvfenceTier(SecondaryTierManager):
         return LookupResult.HIT if is_present else LookupResult.MISS
 
     def on_schedule_end(self, context: Any) -> None:
-        while self._outdated_times:
-            self._row_times.evict_state(self._outdated_times.pop())
+        for state_time in self._non_finite_times | self._outdated_state.take_evictable_times():
+            self._row_times.evict_state(state_time)
+        self._non_finite_times.clear()
         for state in self._requests.values():
             if names := state.unknown_names:
                 state.unknown_names = []
@@ -287,6 +290,9 @@ class KvfenceTier(SecondaryTierManager):
                 running_jobs.append(job)
         self._jobs = running_jobs
         return results
+
+    def has_pending_work(self) -> bool:
+        return self._outdated_state.has_pending_refusals()
 
     def drain_jobs(self) -> None:
         for job in self._jobs:
@@ -327,8 +333,10 @@ class KvfenceTier(SecondaryTierManager):
 
     def _has_next_chunks(self, state: _RequestState, token_count: int) -> bool:
         """Return whether the request could load the chunk of each group that follows `token_count` tokens."""
+        if not self._guard.may_load() or not self._guard.is_cacheable(state.request):
+            return False
         name_lists = (self._list_requested_names(state, each, token_count) for each in self._chunk_tokens)
-        return self._guard.may_load() and all(names and state.presence.get(names[0]) for names in name_lists)
+        return all(names and state.presence.get(names[0]) for names in name_lists)
 
     def _start_first_lookups(self, request: Any) -> tuple[list[RowCall], dict[bytes, bool | None]]:
         """Return the `lookups` and the `presence` of a new `_RequestState`."""
@@ -373,7 +381,7 @@ class KvfenceTier(SecondaryTierManager):
             job.state_time = self._row_times.get_time([row_ids[name] for name in names])
             if self._guard.may_depend_on_nan(job.state_time):
                 job.statuses.update(dict.fromkeys(names, NON_FINITE_STATUS))
-                self._outdated_times.add(job.state_time)
+                self._non_finite_times.add(job.state_time)
                 return
         try:
             self._start_calls(job, state, {name: row_ids[name] for name in names}, timeout)
@@ -427,7 +435,7 @@ class KvfenceTier(SecondaryTierManager):
         for call in job.calls:
             statuses.update(zip(call.names, call.list_statuses(), strict=True))
         if job.state_time is not None and OUTDATED_STATUS in statuses.values():
-            self._outdated_times.add(job.state_time)
+            self._outdated_state.record_refusal(job.state_time)
         if self._options.audit_fraction:
             log_committed_blocks(_logger, statuses, statuses.values())
         operation = "load" if transfer.is_promotion else "store"

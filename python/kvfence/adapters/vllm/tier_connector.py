@@ -28,6 +28,7 @@ from vllm.v1.kv_offload.cpu.shared_offload_region import SHM_PATH
 import kvfence
 from kvfence.adapters.audits import FRACTION_SETTING
 from kvfence.adapters.common import compute_digest, describe_extras, find_caller_variable
+from kvfence.adapters.outdated_state import OutdatedState
 from kvfence.adapters.vllm.acceptance import OFFLOADING_COVERAGE, check_configuration, get_setting
 from kvfence.adapters.vllm.audit_pages import compare_pages
 from kvfence.adapters.vllm.audit_requests import AuditRequests
@@ -205,7 +206,11 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             each.group_idx: each.sliding_window_size_in_chunks
             for each in self.scheduler.config.kv_group_configs
         }
-        self._tier.connect(rows, row_times, row_checker, self._scheduler_guard, self._options, windows)
+        timeout = self._options.get_transfer_timeout(row_format.block_bytes)
+        outdated_state = OutdatedState(self._client, identity, timeout)
+        self._tier.connect(
+            rows, row_times, row_checker, outdated_state, self._scheduler_guard, self._options, windows
+        )
         self._audits = AuditRequests(
             self._engine_scheduler, identity, self._options, self._scheduler_guard, len(metadata)
         )
