@@ -3,7 +3,7 @@
 mod support;
 
 use kvfence_core::membership::Phase;
-use kvfence_simulation::{Fault, Settings};
+use kvfence_simulation::{Fault, Settings, Workload};
 use support::{Cluster, HOUR, SECOND, start_clusters};
 
 fn assert_epochs_survive(cluster: &mut Cluster, fault: Fault) {
@@ -46,6 +46,21 @@ fn node_stays_while_one_peer_reaches_it() {
         let fault = Fault::Cut(vec![cluster.hosts[0]], cluster.hosts[2..].to_vec(), HOUR);
         assert_epochs_survive(&mut cluster, fault);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn joiner_becomes_ready_although_one_member_cannot_exchange_blocks_with_it() {
+    let mut cluster = Cluster::start(0, Settings { client_count: 0, ..Settings::new(5) });
+    let group = cluster.world.add_clients(1, Workload { prompt_count: 200, ..Workload::FEW_BLOCKS });
+    cluster.world.set_load_factor(group, 0.0);
+    cluster.world.run_for(SECOND);
+    cluster.world.prefill_prompts(group);
+    let index = cluster.add_node("joiner");
+    let joiner = cluster.hosts[index];
+    cluster.apply_fault(Fault::Cut(vec![cluster.hosts[0]], vec![joiner], HOUR), SECOND * 120);
+    assert_eq!(cluster.count_serving(), 6);
+    assert!(cluster.world.is_ready(joiner), "known issue: a joiner waits for each member's handover");
 }
 
 /// No node can tell the first one's inbound rule from the second one's outbound rule. `journal/control-plane.md` has the proof.

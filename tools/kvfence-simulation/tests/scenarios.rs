@@ -149,9 +149,25 @@ fn leaving_remover_extends_no_lease_beyond_its_departure() {
     for mut cluster in start_clusters_with(&[2], create_outage_settings) {
         cluster.world.inject_fault(Fault::Cut(vec![cluster.hosts[1]], vec![STORE_HOST], HOUR));
         cluster.apply_fault(Fault::Cut(vec![cluster.hosts[0]], vec![STORE_HOST], SECOND * 12), SECOND * 10);
-        cluster.world.inject_fault(Fault::AddNode("observer".into()));
+        // Without an answer from the second node, the observer does not wait for the end of its lease.
+        let observer = cluster.add_node("observer");
+        cluster.world.inject_fault(Fault::Cut(vec![cluster.hosts[observer]], vec![cluster.hosts[1]], HOUR));
         cluster.apply_fault(Fault::Leave(cluster.hosts[0]), SECOND * 12);
         assert_eq!(cluster.count_members(), 1);
+    }
+}
+
+#[test]
+fn outage_that_ends_for_each_node_at_another_time_ends_no_epoch() {
+    for mut cluster in start_clusters_with(&[2, 6, 20], create_outage_settings) {
+        cluster.world.run_for(SECOND * 5);
+        let epochs = cluster.list_serving_epochs();
+        let step = SECOND * 40 / epochs.len() as u32;
+        for (index, host) in (0..).zip(cluster.hosts.clone()) {
+            cluster.world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], SECOND * 8 + step * index));
+        }
+        cluster.assert_no_node_is_fenced(SECOND * 60);
+        assert_eq!(cluster.list_serving_epochs(), epochs);
     }
 }
 

@@ -49,6 +49,8 @@ fn undo_ring_with(seed: u64, stop_node: fn(HostId) -> Fault) -> (Cluster, usize)
     assert_eq!(run_calls(&mut cluster, group, Operation::Store), PROMPT_COUNT as usize);
     let (hosts, epochs) = (cluster.hosts.clone(), cluster.list_serving_epochs());
     cluster.world.inject_fault(Fault::Cut(vec![hosts[0]], vec![STORE_HOST], SECOND * 14));
+    // The last node makes the first one lost only if it gets no answer from it.
+    cluster.world.inject_fault(Fault::Cut(vec![hosts[0]], vec![hosts[3]], SECOND * 14));
     cluster.apply_fault(Fault::Cut(hosts[1..3].to_vec(), vec![STORE_HOST], SECOND * 3), SECOND * 6);
     // An address check would tell the others of a heartbeat that the restore undoes.
     cluster.world.inject_fault(Fault::BlockAddress(hosts[3], SECOND * 8));

@@ -24,6 +24,7 @@ mod restart_keys;
 mod ring_cache;
 mod ring_change;
 mod rollback;
+mod silent_lease;
 mod snapshot;
 pub mod store;
 #[cfg(test)]

@@ -1,15 +1,18 @@
 //! Times the heartbeats of other nodes, and decides when a record may be removed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::keys;
+use super::peer::{PeerCall, PeerReply, PeerRequest};
 use super::promise::{PromiseLedger, get_vote_quorum};
 use super::records::{
     Heartbeat, LostRegistration, Stage, Stored, bump_member_version, delete_key, put_address, put_value,
     require_absence,
 };
 use super::ring_cache::{Record, RingCache, delete_incarnation};
+use super::silent_lease::SilentLease;
 use super::store::Transaction;
 use super::witness::GapFreeRun;
 use crate::time::Timestamp;
@@ -28,6 +31,8 @@ struct Peer {
     heartbeat: Option<Stored<Heartbeat>>,
     /// A time after the store applied `heartbeat`.
     silent_since: Timestamp,
+    /// The same, but store errors restart it only if this node had no result for a member timeout.
+    unchanged_since: Timestamp,
     /// The revisions of `heartbeat` and of the one that this epoch read before it, or 0.
     revision: u64,
     previous_revision: u64,
@@ -35,6 +40,17 @@ struct Peer {
     is_current: bool,
     /// The number of a heartbeat that the node itself has reported as acknowledged, and the receipt of that report.
     report: Option<(u64, Timestamp)>,
+    /// The number of different heartbeats that this node has read since its store was last interrupted.
+    read_count: u8,
+    /// What the node has answered since `heartbeat`.
+    lease: SilentLease,
+}
+
+impl Peer {
+    /// Whether the record has had no heartbeat for long, although store errors may keep restarting its timer.
+    fn is_long_unchanged(&self, member_timeout: Duration, now: Timestamp) -> bool {
+        now >= self.unchanged_since + member_timeout * 3
+    }
 }
 
 /// A member that can vote.
@@ -53,7 +69,7 @@ pub(super) struct Removal {
 
 /// The timers of the records whose heartbeats this node reads, and of all lost records.
 ///
-/// A member's timer never spans an interruption of the store, which could be a restore that has undone later heartbeats.
+/// A member's timer never spans an error of the store, which could be a restore that has undone later heartbeats.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Monitor {
     peers: BTreeMap<u64, Peer>,
@@ -89,17 +105,22 @@ impl Monitor {
             let new_peer = Peer {
                 heartbeat: None,
                 silent_since: now,
+                unchanged_since: now,
                 revision: 0,
                 previous_revision: 0,
                 is_current: true,
                 report: None,
+                read_count: 0,
+                lease: SilentLease::default(),
             };
             let peer = self.peers.entry(incarnation).or_insert(new_peer);
             let get_sequence = |heartbeat: &Stored<Heartbeat>| heartbeat.value.sequence;
-            if peer.heartbeat.as_ref().map(get_sequence) != heartbeat.map(get_sequence) {
-                peer.silent_since = now;
-                peer.previous_revision = peer.revision;
+            let is_new = peer.heartbeat.as_ref().map(get_sequence) != heartbeat.map(get_sequence);
+            if is_new {
+                (peer.silent_since, peer.lease) = (now, SilentLease::default());
+                (peer.unchanged_since, peer.previous_revision) = (now, peer.revision);
             }
+            peer.read_count = peer.read_count.saturating_add(is_new.into()).max(1);
             peer.revision = heartbeat.map_or(0, get_write_revision);
             (peer.heartbeat, peer.is_current) = (heartbeat.cloned(), true);
         }
@@ -110,7 +131,7 @@ impl Monitor {
     pub fn record_report(&mut self, incarnation: u64, sequence: u64, now: Timestamp) -> Option<Duration> {
         let peer = self.peers.get_mut(&incarnation)?;
         (peer.heartbeat.as_ref()?.value.sequence < sequence).then(|| {
-            peer.report = Some((sequence, now));
+            (peer.report, peer.unchanged_since) = (Some((sequence, now)), now);
             now.duration_since(std::mem::replace(&mut peer.silent_since, now))
         })
     }
@@ -138,6 +159,57 @@ impl Monitor {
     /// Gives every member a full timeout again.
     pub fn restart_timers(&mut self, now: Timestamp) {
         self.peers.values_mut().for_each(|peer| peer.silent_since = now);
+    }
+
+    /// Records the first result after a member timeout without one.
+    pub fn record_outage_end(&mut self, now: Timestamp) {
+        for peer in self.peers.values_mut() {
+            (peer.unchanged_since, peer.lease) = (now, SilentLease::default());
+        }
+    }
+
+    /// Records that the store has failed or was slow, which may last longer for other nodes.
+    pub fn record_interruption(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.read_count = 0);
+    }
+
+    /// Whether `incarnation` has had no heartbeat since this node's first read after the last interruption.
+    pub fn is_still_in_outage(&self, incarnation: u64) -> bool {
+        self.peers.get(&incarnation).is_some_and(|peer| peer.read_count < 2)
+    }
+
+    /// Returns the inquiries that are due for the silent members of the last result.
+    pub fn plan_lease_inquiries(
+        &mut self,
+        cache: &RingCache,
+        own_address: &Arc<str>,
+        now: Timestamp,
+    ) -> Vec<PeerCall> {
+        let timeout = cache.find_longest_member_timeout();
+        let plan_inquiry = |(incarnation, peer): (&u64, &mut Peer)| {
+            let is_silent = peer.is_current
+                && (now >= peer.silent_since + compute_removal_silence(timeout)
+                    || peer.is_long_unchanged(timeout, now));
+            let record = cache.find_record(*incarnation).filter(|record| is_silent && !record.is_lost)?;
+            peer.lease.plan_inquiry(timeout, now).then(|| PeerCall {
+                address: record.registration.address.clone(),
+                request: PeerRequest::GetLease { address: own_address.clone() },
+                sent_at: now,
+            })
+        };
+        self.peers.iter_mut().filter_map(plan_inquiry).collect()
+    }
+
+    /// Records `reply` and returns `true` if it reports that a silent member serves on promises.
+    pub fn record_lease_reply(&mut self, call: &PeerCall, reply: &PeerReply, now: Timestamp) -> bool {
+        let PeerReply::Lease { lease: Some(report), .. } = reply else { return false };
+        let peer = self.peers.get_mut(&report.epoch.incarnation);
+        peer.is_some_and(|peer| peer.lease.record_report(call.sent_at, report, now))
+    }
+
+    /// Whether `incarnation` is silent, and has reported a lease on promises that still runs.
+    pub fn serves_on_promises(&self, incarnation: u64, now: Timestamp) -> bool {
+        self.peers.get(&incarnation).is_some_and(|peer| peer.lease.is_running(now))
     }
 
     /// Restarts the timers of the lost records with the next result.
@@ -216,16 +288,25 @@ impl Monitor {
         for (incarnation, peer) in self.peers.iter().filter(|(_, peer)| peer.is_current) {
             let Some(record) = cache.find_record(*incarnation) else { continue };
             let silence = now.duration_since(peer.silent_since);
+            let has_stopped = peer.lease.has_stopped(timeout, now);
+            let step = SilentRecord { cache, record, silence, has_stopped, nonce: nonce ^ incarnation };
             if silence < compute_removal_silence(timeout) {
+                // A lost record stays listed for its outage limit, which must outlast a heartbeat that a restore has undone.
+                let is_due = peer.is_long_unchanged(timeout, now)
+                    && has_stopped
+                    && !record.is_lost
+                    && record.registration.outage_limit >= compute_removal_silence(timeout);
+                removals.extend(
+                    peer.heartbeat.as_ref().filter(|_| is_due).map(|each| step.build_move_to_lost(each)),
+                );
                 continue;
             }
-            let step = SilentRecord { cache, record, silence, nonce: nonce ^ incarnation };
             removals.extend(match &peer.heartbeat {
                 Some(heartbeat) => step.plan_removal(heartbeat, voter.as_mut(), now),
                 None => Some(step.build_deletion(None)),
             });
             // The member would be lost by now if it still had its registration.
-            if silence >= timeout * 2 && !record.is_lost {
+            if silence >= timeout * 2 && has_stopped && !record.is_lost {
                 removals.push(step.build_repair());
             }
         }
@@ -244,11 +325,13 @@ fn get_write_revision(heartbeat: &Stored<Heartbeat>) -> u64 {
     heartbeat.value.write_revision.unwrap_or(heartbeat.entry.modify_revision)
 }
 
-/// A record whose last heartbeat's lease has ended.
+/// A record without a recent heartbeat.
 struct SilentRecord<'a> {
     cache: &'a RingCache,
     record: Record<'a>,
     silence: Duration,
+    /// Whether the node was asked, and has reported no running lease on promises.
+    has_stopped: bool,
     nonce: u64,
 }
 
@@ -259,7 +342,8 @@ impl SilentRecord<'_> {
         voter: Option<&mut Voter<'_>>,
         now: Timestamp,
     ) -> Option<Removal> {
-        let (registration, Heartbeat { removers, votes, .. }) = (self.record.registration, &heartbeat.value);
+        let (registration, Heartbeat { sequence, removers, votes, .. }) =
+            (self.record.registration, &heartbeat.value);
         let is_store_restorable = self.cache.get_settings().stage != Stage::Complete;
         if self.silence >= registration.outage_limit || (removers.is_empty() && !is_store_restorable) {
             return Some(self.build_deletion(Some(heartbeat)));
@@ -277,7 +361,7 @@ impl SilentRecord<'_> {
         if let Some(voter) = voter.filter(|_| is_list_in_use)
             && removers.contains(&voter.incarnation)
             && !votes.contains(&voter.incarnation)
-            && voter.ledger.cast_vote(registration.incarnation, registration.outage_limit, now)
+            && voter.ledger.cast_vote(registration.incarnation, *sequence, registration.outage_limit, now)
         {
             if missing_count == 1 {
                 return Some(self.build_deletion(Some(heartbeat)));
@@ -291,7 +375,9 @@ impl SilentRecord<'_> {
                 is_deletion: false,
             });
         }
-        (!self.record.is_lost && self.silence >= self.cache.find_longest_member_timeout() * 4 / 3)
+        (!self.record.is_lost
+            && self.has_stopped
+            && self.silence >= self.cache.find_longest_member_timeout() * 4 / 3)
             .then(|| self.build_move_to_lost(heartbeat))
     }
 

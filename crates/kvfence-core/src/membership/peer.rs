@@ -80,7 +80,7 @@ pub enum PeerRequest {
         /// The sender's epoch.
         claimant: Epoch,
     },
-    /// Asks a former member for [`PeerReply::Lease`].
+    /// Asks a former or silent member for [`PeerReply::Lease`].
     GetLease {
         /// The sender's address, which the receiver's ring asks in turn unless it is a member's.
         address: Arc<str>,

@@ -27,14 +27,24 @@ pub fn find_quorum_time(
     times.get(get_vote_quorum(removers.len()) - 1).copied().flatten()
 }
 
+/// A vote that the store may have.
+#[derive(Clone, Copy, Debug)]
+struct Vote {
+    /// The number of the heartbeat that the vote is conditional on, and is stored in.
+    sequence: u64,
+    /// The time at which the current epoch first read a later heartbeat.
+    cleared_at: Option<Timestamp>,
+    /// The time from which the vote may be forgotten, once its record is gone.
+    expires_at: Timestamp,
+}
+
 /// The promises and votes of a process, by the incarnation that they concern. They outlive its epochs.
 ///
-/// It never votes during a promise, and never promises after a vote.
+/// It never votes during a promise, and never promises while a vote can count.
 #[derive(Clone, Debug, Default)]
 pub(super) struct PromiseLedger {
     promise_ends: BTreeMap<u64, Timestamp>,
-    /// The time from which each vote may be forgotten, once its record is gone.
-    votes: BTreeMap<u64, Timestamp>,
+    votes: BTreeMap<u64, Vote>,
     is_closed: bool,
 }
 
@@ -53,11 +63,19 @@ impl PromiseLedger {
         is_granted
     }
 
-    /// Returns whether the process may send a vote against `incarnation`, whose record has `outage_limit`.
-    pub fn cast_vote(&mut self, incarnation: u64, outage_limit: Duration, now: Timestamp) -> bool {
+    /// Returns whether the process may send a vote against the heartbeat `sequence` of `incarnation`, whose record has
+    /// `outage_limit`.
+    pub fn cast_vote(
+        &mut self,
+        incarnation: u64,
+        sequence: u64,
+        outage_limit: Duration,
+        now: Timestamp,
+    ) -> bool {
         let is_allowed = self.promise_ends.get(&incarnation).is_none_or(|end| *end <= now);
         if is_allowed {
-            self.votes.insert(incarnation, now + outage_limit);
+            self.votes
+                .insert(incarnation, Vote { sequence, cleared_at: None, expires_at: now + outage_limit });
         }
         is_allowed
     }
@@ -70,6 +88,30 @@ impl PromiseLedger {
 
     /// Forgets the votes against nodes that have no record and can have no lease.
     pub fn drop_old_votes(&mut self, has_record: impl Fn(u64) -> bool, now: Timestamp) {
-        self.votes.retain(|incarnation, expires_at| now < *expires_at || has_record(*incarnation));
+        self.votes.retain(|incarnation, vote| now < vote.expires_at || has_record(*incarnation));
+    }
+
+    /// Forgets the votes that their nodes' later heartbeats have cleared, after an own heartbeat that was sent at `sent_at`.
+    /// `find_sequence` returns the heartbeat numbers in its result.
+    ///
+    /// A restore can bring a vote back. After [`MAX_MEMBER_TIMEOUT`] that gives every other node a gap, and a node with a
+    /// gap counts no votes.
+    pub fn drop_cleared_votes(
+        &mut self,
+        find_sequence: impl Fn(u64) -> Option<u64>,
+        sent_at: Timestamp,
+        now: Timestamp,
+    ) {
+        self.votes.retain(|incarnation, vote| {
+            if find_sequence(*incarnation) > Some(vote.sequence) {
+                vote.cleared_at.get_or_insert(now);
+            }
+            vote.cleared_at.is_none_or(|time| sent_at < time + MAX_MEMBER_TIMEOUT)
+        });
+    }
+
+    /// Restarts the waits of [`PromiseLedger::drop_cleared_votes`] for a new epoch, which may be in another history.
+    pub fn restart_vote_timers(&mut self) {
+        self.votes.values_mut().for_each(|vote| vote.cleared_at = None);
     }
 }

@@ -18,6 +18,10 @@ pub enum Action {
     /// Node 0 has two removers: either one renews its lease, and its removal needs both votes.
     RenewBySecondRemover,
     VoteAsSecondRemover,
+    /// The node with this index, a remover of node 0, reads that its vote is cleared, and later forgets it.
+    ForgetVote(usize),
+    /// The node with this index deletes the record of node 0, which has both votes.
+    RemoveByVotes(usize),
     /// Node 1 stops, and its tombstone counts as its vote against node 0.
     Depart,
     /// Node 2 removes node 0 with that vote.
@@ -60,14 +64,18 @@ impl Protocol {
             Action::Vote(index) => self.vote(state, index, state.store.records[index]?.list_index.into())?,
             Action::RenewBySecondRemover => self.renew_lease(state, 0, 0b10)?,
             Action::VoteAsSecondRemover => self.vote(state, 0, 1)?,
+            Action::ForgetVote(index) => self.forget_vote(state, index)?,
+            Action::RemoveByVotes(index) => {
+                self.send_heartbeat(state, index)?;
+                require(!state.nodes[index].has_gap_as_remover)?;
+                state.store.records[0]
+                    .take_if(|record| record.votes == 0b11 && record.silent_ticks >= TIMEOUT)?;
+                state.nodes[0].is_removed = true;
+            }
             Action::Depart => self.depart(state)?,
             Action::RemoveAfterDeparture => self.remove_after_departure(state)?,
-            Action::MarkLost(index) => {
-                state.store.records[index]
-                    .as_mut()
-                    .filter(|record| record.silent_ticks >= TIMEOUT)?
-                    .is_lost = true;
-            }
+            // Its timer may span a restore, so the model allows the step after any silence.
+            Action::MarkLost(index) => state.store.records[index].as_mut()?.is_lost = true,
             Action::Remove(index) => self.remove_record(state, index)?,
             Action::RecordPurge => {
                 require(state.store.get_member_mask() != 0 && state.purge != PurgeStage::Returned)?;
@@ -206,7 +214,11 @@ impl Protocol {
             state.store.records.iter_mut().flatten().for_each(|record| record.is_witnessed = true);
         }
         let (reports_purge, list_index) = (node.has_applied_purge, node.list_index);
-        write_record(state, index, Record { reports_purge, list_index, read_members, ..Record::default() });
+        let has_voted =
+            |list: &u8| self.feature == Feature::ClearedVote && node.removers[usize::from(*list)].has_voted;
+        let cleared_votes = (0..2).filter(has_voted).map(|list| 1 << list).sum();
+        let record = Record { reports_purge, list_index, read_members, cleared_votes, ..Record::default() };
+        write_record(state, index, record);
         if let Some(record) = state.snapshot.as_mut().and_then(|snapshot| snapshot.records[index].as_mut()) {
             record.is_outdated = true;
         }
@@ -283,8 +295,21 @@ impl Protocol {
         let record = state.store.records[index].as_mut().filter(|record| record.silent_ticks >= TIMEOUT)?;
         let remover = &mut state.nodes[index].removers[list_index];
         require(remover.promise_ticks == 0 || self.has_defect(Defect::VoteDuringPromise))?;
-        remover.has_voted = true;
+        (remover.has_voted, remover.vote_ticks) = (true, None);
         record.votes |= 1 << list_index;
+        record.cleared_votes &= !(1 << list_index);
+        Some(())
+    }
+
+    /// A cleared vote counts for a timeout, after which a restore of it would give every other node a gap.
+    fn forget_vote(&self, state: &mut State, index: usize) -> Option<()> {
+        self.send_heartbeat(state, index)?;
+        let is_cleared = state.store.records[0]?.cleared_votes & 1 << (index - 1) != 0;
+        let remover = &mut state.nodes[0].removers[index - 1];
+        require(remover.has_voted && (is_cleared || self.has_defect(Defect::ForgetStoredVote)))?;
+        if *remover.vote_ticks.get_or_insert(TIMEOUT) == 0 || self.has_defect(Defect::ForgetVoteAtOnce) {
+            (remover.has_voted, remover.vote_ticks) = (false, None);
+        }
         Some(())
     }
 
@@ -308,7 +333,8 @@ impl Protocol {
     fn remove_record(&self, state: &mut State, index: usize) -> Option<()> {
         let record = state.store.records[index].take()?;
         let quorum = if self.feature == Feature::LostMembers && index == 0 { 2 } else { 1 };
-        let has_votes = record.votes.count_ones() >= quorum;
+        let has_votes =
+            record.votes.count_ones() >= quorum && (self.feature != Feature::ClearedVote || index > 0);
         let mut limits = (0..NODE_COUNT).map(|other| self.get_longest_silence(other));
         let is_past_limit = if self.has_defect(Defect::RemoveAtRemoversLimit) {
             limits.any(|limit| record.silent_ticks >= limit)

@@ -37,6 +37,8 @@ enum Defect {
     VoteAfterGap,
     VoteDuringPromise,
     PromiseAfterVote,
+    ForgetStoredVote,
+    ForgetVoteAtOnce,
     DepartDuringPromise,
     CountDepartureAfterGap,
     /// The time before a node's join does not count as its gap.
@@ -70,6 +72,8 @@ enum Feature {
     /// A change of removers, and a remover that stops.
     Departure,
     LostMembers,
+    /// Both other nodes are removers of node 0, and promise again after its heartbeat has cleared their votes.
+    ClearedVote,
     EarlierState,
     /// Node 0 can switch to a copy of the store, and answers its former peers.
     SecondStore,
@@ -122,6 +126,12 @@ const REMOVER_CHANGE: Protocol = Protocol {
 };
 const DEPARTURE: Protocol =
     Protocol { outage_limits: [4, 0, 4], promise_mask: 0b101, feature: Feature::Departure, ..REMOVER_CHANGE };
+const CLEARED_VOTE: Protocol = Protocol {
+    initial_count: 3,
+    outage_limits: [DEFAULT_OUTAGE_LIMIT, 0, DEFAULT_OUTAGE_LIMIT],
+    feature: Feature::ClearedVote,
+    ..DEPARTURE
+};
 const LOST_MEMBERS: Protocol =
     Protocol { feature: Feature::LostMembers, witness_mask: 0b100, can_wipe: false, ..OLD_SERVER };
 const EARLIER_STATE: Protocol = Protocol { feature: Feature::EarlierState, ..OLD_SERVER };
@@ -150,7 +160,7 @@ impl Protocol {
 
     /// Whether nodes 1 and 2 are the removers of node 0, with their own heartbeats and gaps.
     fn has_real_removers(&self) -> bool {
-        matches!(self.feature, Feature::RemoverChange | Feature::Departure)
+        matches!(self.feature, Feature::RemoverChange | Feature::Departure | Feature::ClearedVote)
     }
 
     fn get_lease_ticks(&self, index: usize) -> u8 {
@@ -194,9 +204,14 @@ impl Model for Protocol {
         add_actions(self.witness_mask != 0, &[RecordPurge, ReturnPurge]);
         add_actions(self.can_wipe, &[Wipe]);
         add_actions(self.can_restore, &[SaveSnapshot, RestoreSnapshot]);
-        add_actions(self.feature == Feature::LostMembers, &[RenewBySecondRemover, VoteAsSecondRemover]);
+        let clears_votes = self.feature == Feature::ClearedVote;
         add_actions(
-            self.has_real_removers(),
+            self.feature == Feature::LostMembers || clears_votes,
+            &[RenewBySecondRemover, VoteAsSecondRemover],
+        );
+        add_actions(clears_votes, &[ForgetVote(1), ForgetVote(2), RemoveByVotes(1), RemoveByVotes(2)]);
+        add_actions(
+            self.has_real_removers() && !clears_votes,
             &[false, true].map(|is_reply_lost| ChangeRemovers { is_reply_lost }),
         );
         add_actions(self.feature == Feature::Departure, &[Depart, RemoveAfterDeparture]);
@@ -263,6 +278,10 @@ impl Model for Protocol {
                     state.store.records[0].is_some_and(|record| record.is_lost)
                         && list_serving(state).count() == 3
                 }
+                Feature::ClearedVote => {
+                    state.store.records[0].is_some_and(|record| record.cleared_votes & 1 != 0)
+                        && state.nodes[0].removers[0].promise_ticks > 0
+                }
                 Feature::SecondStore => state.store.has_sighting && state.reset_count == 1,
                 Feature::EarlierState => state.is_state_after_purge.is_some() && state.client_epochs > 0b100,
             }),
@@ -310,6 +329,11 @@ fn fencing_holds_if_a_departure_counts_as_a_vote() {
 }
 
 #[test]
+fn fencing_holds_if_a_remover_promises_again_after_a_cleared_vote() {
+    assert_properties(CLEARED_VOTE);
+}
+
+#[test]
 fn fencing_and_purges_hold_with_lost_members() {
     assert_properties(LOST_MEMBERS);
 }
@@ -351,6 +375,8 @@ fn each_defect_has_a_counterexample() {
         (Defect::VoteAfterGap, REMOVER_CHANGE, FENCING),
         (Defect::VoteDuringPromise, NEW_SERVER, FENCING),
         (Defect::PromiseAfterVote, LOST_MEMBERS, FENCING),
+        (Defect::ForgetStoredVote, CLEARED_VOTE, FENCING),
+        (Defect::ForgetVoteAtOnce, CLEARED_VOTE, FENCING),
         (Defect::DepartDuringPromise, DEPARTURE, FENCING),
         (Defect::CountDepartureAfterGap, DEPARTURE, FENCING),
         (Defect::JoinerHasNoGap, DEPARTURE, FENCING),

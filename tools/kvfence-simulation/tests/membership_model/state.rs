@@ -18,6 +18,8 @@ pub enum Stage {
 pub struct Remover {
     pub promise_ticks: u8,
     pub has_voted: bool,
+    /// Set once it has read a heartbeat that has cleared its vote: the time until it may promise again.
+    pub vote_ticks: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -59,6 +61,8 @@ pub struct Record {
     pub reports_purge: bool,
     pub list_index: u8,
     pub votes: u8,
+    /// The bit mask of the removers whose last vote was against an earlier heartbeat.
+    pub cleared_votes: u8,
     /// [`Node::read_members`] before this heartbeat.
     pub read_members: u8,
     /// Whether a witness has written a heartbeat since this one.
@@ -148,9 +152,10 @@ impl Protocol {
     pub fn advance_time(&self, state: &mut State) {
         for index in 0..NODE_COUNT {
             let node = &mut state.nodes[index];
-            let [first, second] = &mut node.removers;
-            let promises = [&mut first.promise_ticks, &mut second.promise_ticks];
-            for ticks in promises.into_iter().chain([&mut node.lease_ticks, &mut node.retirement_ticks]) {
+            let removers = node.removers.iter_mut();
+            let timers =
+                removers.flat_map(|each| each.vote_ticks.iter_mut().chain([&mut each.promise_ticks]));
+            for ticks in timers.chain([&mut node.lease_ticks, &mut node.retirement_ticks]) {
                 *ticks = ticks.saturating_sub(1);
             }
             node.heartbeat_age = (node.heartbeat_age + 1).min(self.outage_limits[index].max(TIMEOUT));
@@ -202,7 +207,8 @@ impl Protocol {
             if node.stage != Stage::Running {
                 let cleared = Node { stage: node.stage, ..Node::default() };
                 let Node { lease_ticks, has_purged_block, is_removed, is_on_copy, removers, .. } = *node;
-                let removers = removers.map(|remover| Remover { has_voted: false, ..remover });
+                let removers =
+                    removers.map(|remover| Remover { has_voted: false, vote_ticks: None, ..remover });
                 let granting =
                     Node { lease_ticks, has_purged_block, is_removed, is_on_copy, removers, ..cleared };
                 *node = if lease_ticks > 0 { granting } else { cleared };

@@ -148,6 +148,7 @@ impl Joiner {
         if chosen != Some(view.get_generation()) {
             return self.choose_ring(process, now);
         }
+        view.ask_silent_members(process, now);
         let actions = view.plan_removals(None, process.random.generate_nonce(), now);
         // A join ends the ring's inquiries at this address, so no grant of an epoch on another store may outlast it.
         self.can_join =

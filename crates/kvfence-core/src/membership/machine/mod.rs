@@ -125,7 +125,8 @@ impl Machine {
         // With a slow store a heartbeat is always due, so it alternates with the actions.
         let is_heartbeat_overdue =
             matches!(&self.role, Role::Member(member) if now >= member.get_regular_heartbeat_time(process));
-        if !(is_heartbeat_overdue && self.has_just_acted)
+        let risks_lease = matches!(&self.role, Role::Member(member) if !member.has_time_for_action(now));
+        if !(risks_lease || (is_heartbeat_overdue && self.has_just_acted))
             && let Some(action) = self.actions.pop_front()
         {
             return Some((action.transaction, Purpose::Action { is_removal: action.is_removal }));
@@ -220,18 +221,29 @@ impl Machine {
         Ok(())
     }
 
-    /// Restarts the timers if the store was interrupted. It may have been restored, or down for the other nodes too.
+    /// Restarts the timers that an interruption of the store invalidates. After an error it may have been restored. A late
+    /// result shows only that it may be slow for the other nodes too, so it delays no removal.
     fn record_result_time(&mut self, sent_at: Timestamp, now: Timestamp) {
         let timing = self.process.config.timing;
-        let was_interrupted = self.store.retry_at.is_some()
+        let has_failed = self.store.retry_at.is_some();
+        let was_interrupted = has_failed
             || self.store.last_result_at.is_some_and(|time| now > time + timing.heartbeat_interval() * 5 / 2)
             || now > sent_at + timing.request_timeout();
+        let had_outage = self.store.last_result_at.is_some_and(|time| now > time + timing.member_timeout);
         (self.store.last_result_at, self.store.retry_at) = (Some(now), None);
         if was_interrupted {
             self.store.resumed_at = Some(now);
             self.actions.clear();
             self.process.directory.restart_timers(now);
             self.process.own_address.restart_timer(now);
+            if let Some(view) = self.get_view_mut() {
+                view.monitor.record_interruption();
+                if had_outage {
+                    view.monitor.record_outage_end(now);
+                }
+            }
+        }
+        if has_failed {
             match &mut self.role {
                 Role::Joiner(joiner) => joiner.handle_interruption(now),
                 Role::Member(member) => member.view.monitor.restart_timers(now),
@@ -257,6 +269,13 @@ impl Machine {
         match &self.role {
             Role::Joiner(joiner) => joiner.view.as_ref(),
             Role::Member(member) => Some(&member.view),
+        }
+    }
+
+    fn get_view_mut(&mut self) -> Option<&mut View> {
+        match &mut self.role {
+            Role::Joiner(joiner) => joiner.view.as_mut(),
+            Role::Member(member) => Some(&mut member.view),
         }
     }
 
@@ -289,7 +308,7 @@ impl Machine {
         self.process.claimed_epoch = epoch;
     }
 
-    /// Records that the node is too busy to answer in time, so that missing checks say nothing about its address.
+    /// Records that the node is too busy to answer in time or refuses connections, so that missing checks say nothing about its address.
     pub fn record_overload(&mut self, now: Timestamp) {
         self.process.own_address.restart_timer(now);
     }

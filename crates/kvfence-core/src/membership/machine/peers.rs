@@ -9,18 +9,20 @@ impl Machine {
     /// Answers a request from another node.
     pub fn handle_peer_request(&mut self, request: &PeerRequest, now: Timestamp) -> PeerReply {
         let generation = self.get_view().map(|view| view.get_generation());
+        let is_in_outage = matches!(request, PeerRequest::Promise { epoch, .. }
+            if self.get_view().is_some_and(|view| view.monitor.is_still_in_outage(epoch.incarnation)));
         let process = &mut self.process;
         match *request {
             PeerRequest::Promise { remover, epoch, duration } => {
                 // A remover with a healthy store declines, so a node that alone is cut off is removed. A slow store fails
-                // each node's heartbeats at other times.
+                // each node's heartbeats at other times, and an outage ends for each node at another time.
                 let timing = process.config.timing;
                 let is_store_impaired = now > process.heartbeat_at + timing.heartbeat_interval() * 3 / 2
                     || self.store.retry_at.is_some()
                     || self.store.resumed_at.is_some_and(|time| now < time + timing.member_timeout);
                 let is_granted = process.incarnations.contains(remover)
                     && generation == Some(epoch.generation)
-                    && is_store_impaired
+                    && (is_store_impaired || is_in_outage)
                     && process.ledger.grant_promise(epoch.incarnation, duration, now);
                 process.counters.promise_count += u64::from(is_granted);
                 if is_granted { PeerReply::Promised } else { PeerReply::Declined }
@@ -86,6 +88,9 @@ impl Machine {
     /// Reports the reply to an [`Output::CallPeer`]. A call without a reply needs no report.
     pub fn handle_peer_reply(&mut self, call: &PeerCall, reply: PeerReply, now: Timestamp) {
         self.end_expired_epoch(now);
+        if self.get_view_mut().is_some_and(|view| view.monitor.record_lease_reply(call, &reply, now)) {
+            return;
+        }
         if let Role::Member(member) = &mut self.role {
             member.handle_peer_reply(call, reply, &mut self.process, now);
         }

@@ -169,6 +169,12 @@ impl View {
         process.outputs.push_back(Output::SetRing(self.cache.get_ring().clone()));
     }
 
+    /// Asks the members that could become lost whether they serve on promises.
+    pub fn ask_silent_members(&mut self, process: &mut Process, now: Timestamp) {
+        let calls = self.monitor.plan_lease_inquiries(&self.cache, &process.config.address, now);
+        process.outputs.extend(calls.into_iter().map(Output::CallPeer));
+    }
+
     pub fn plan_removals(&self, voter: Option<Voter<'_>>, nonce: u64, now: Timestamp) -> Vec<Action> {
         self.monitor.plan_removals(&self.cache, voter, nonce, now).into_iter().map(Action::from).collect()
     }

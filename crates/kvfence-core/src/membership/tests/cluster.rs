@@ -26,6 +26,8 @@ pub struct Node {
     pub uses_second_store: bool,
     /// Whether peer calls to the node arrive.
     pub is_reachable: bool,
+    /// Whether its own peer calls do.
+    pub reaches_peers: bool,
     /// Whether the node hands its blocks over as soon as it has a ring.
     pub hands_over: bool,
     /// The time for which the node is paused between each transaction and its result.
@@ -105,6 +107,7 @@ impl Cluster {
             reaches_store: true,
             uses_second_store: false,
             is_reachable: true,
+            reaches_peers: true,
             hands_over: true,
             result_delay: Duration::ZERO,
             delayed_result: None,
@@ -138,6 +141,15 @@ impl Cluster {
     pub fn switch_to_copy(&mut self, indexes: &[usize]) {
         self.second_store = self.store.clone();
         indexes.iter().for_each(|index| self.nodes[*index].uses_second_store = true);
+    }
+
+    /// Cuts all nodes but the first off from the store. They reach each other, and become lost because they do not answer
+    /// the first one until then.
+    pub fn lose_all_but_first_node(&mut self) {
+        self.nodes[1..].iter_mut().for_each(|node| node.reaches_store = false);
+        self.nodes[0].reaches_peers = false;
+        self.run_for(SECOND * 11);
+        self.nodes[0].reaches_peers = true;
     }
 
     pub fn set_store_reachable(&mut self, is_reachable: bool) {
@@ -203,7 +215,8 @@ impl Cluster {
                 Output::Transact(transaction) => node.transaction = Some(transaction),
                 Output::CallPeer(call) => {
                     let target: usize = call.address.parse().unwrap();
-                    if self.nodes[target].is_running && self.nodes[target].is_reachable {
+                    if node.reaches_peers && self.nodes[target].is_running && self.nodes[target].is_reachable
+                    {
                         let reply = self.access_machine(target).handle_peer_request(&call.request, now);
                         self.nodes[index].machine.handle_peer_reply(&call, reply, now);
                     }

@@ -43,6 +43,47 @@ fn joiner_waits_for_each_members_ring_and_handover() {
     cluster.wait_until_active(SECOND * 3);
 }
 
+/// Restarts all nodes 5 s apart, and returns the longest time until one is `Active`.
+fn measure_rolling_crashes(node_count: usize, is_oldest_first: bool) -> Duration {
+    let mut cluster = Cluster::default().start(node_count);
+    let mut order = Vec::from_iter(0..node_count);
+    order.sort_by_key(|index| cluster.nodes[*index].lease.unwrap().epoch.revision);
+    if !is_oldest_first {
+        order.reverse();
+    }
+    let (mut waiting, mut longest) = (Vec::new(), Duration::ZERO);
+    for step in 0..(node_count + 6) * 50 {
+        if let Some(&index) = order.get(step / 50).filter(|_| step % 50 == 0) {
+            cluster.restart_node(index);
+            waiting.push((index, cluster.now));
+        }
+        cluster.run_for(SECOND / 10);
+        longest = longest
+            .max(waiting.first().map_or(Duration::ZERO, |(_, time)| cluster.now.duration_since(*time)));
+        waiting.retain(|(index, _)| cluster.get_statistics(*index).member_state != Some(MemberState::Active));
+    }
+    longest
+}
+
+/// A restarted node waits for its name, and in each of its two steps for the removal of at most one dead member.
+#[test]
+fn dead_oldest_member_delays_no_join_beyond_its_removal() {
+    for (node_count, is_oldest_first) in [(6, true), (10, true), (24, true), (10, false)] {
+        let duration = measure_rolling_crashes(node_count, is_oldest_first);
+        assert!(duration < SECOND * 20, "{duration:?} with {node_count} nodes");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn restarted_node_is_active_within_thirteen_seconds_while_other_nodes_crash() {
+    let duration = measure_rolling_crashes(10, true);
+    assert!(
+        duration < SECOND * 13,
+        "known issue: each step waits for a dead member's removal, {duration:?} in all"
+    );
+}
+
 #[test]
 fn joiner_takes_no_blocks_until_its_checkers_reach_it() {
     let mut cluster = Cluster::default().start(4);

@@ -45,6 +45,34 @@ fn node_that_takes_blocks_survives_an_outage_directly_after_its_join() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn joiner_survives_an_outage_directly_after_its_registration() {
+    let mut cluster = Cluster::default().start(1);
+    let epochs = cluster.list_serving_epochs();
+    let joiner = cluster.add_node("joiner");
+    cluster.wait_until(SECOND, |cluster| cluster.nodes[joiner].lease.is_some());
+    let all_epochs = cluster.list_serving_epochs();
+    cluster.set_store_reachable(false);
+    cluster.run_for(SECOND * 30);
+    assert!(cluster.list_serving_epochs().is_superset(&epochs));
+    assert_eq!(cluster.list_serving_epochs(), all_epochs, "known issue: the joiner uses no promises yet");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn member_of_two_survives_an_outage_directly_after_the_other_has_begun_to_stop() {
+    let mut cluster = Cluster::default().start(2);
+    cluster.access_machine(1).start_drain();
+    cluster.run_for(SECOND / 4);
+    cluster.set_store_reachable(false);
+    cluster.run_for(SECOND * 50);
+    assert!(cluster.nodes[0].lease.is_some());
+    cluster.nodes[1].is_running = false;
+    cluster.run_for(SECOND * 10);
+    assert!(cluster.nodes[0].lease.is_some(), "known issue: the stopped node is still the only remover");
+}
+
+#[test]
 fn joiner_that_a_member_has_not_read_uses_no_promises() {
     let mut cluster = Cluster::default().start(12);
     cluster.nodes[0].reaches_store = false;
@@ -83,8 +111,7 @@ fn node_that_alone_is_cut_off_is_removed_by_votes() {
 #[test]
 fn majority_without_the_store_is_lost_and_stays_listed_while_it_serves() {
     let mut cluster = Cluster::default().start(4);
-    cluster.nodes[1..].iter_mut().for_each(|node| node.reaches_store = false);
-    cluster.run_for(SECOND * 11);
+    cluster.lose_all_but_first_node();
     let ring = cluster.read_ring();
     assert_eq!((ring.members.len(), ring.lost_epochs.len(), cluster.list_serving_epochs().len()), (1, 3, 4));
     cluster.wait_until(DEFAULT_OUTAGE_LIMIT, |cluster| cluster.read_ring().lost_epochs.len() < 3);
@@ -94,8 +121,9 @@ fn majority_without_the_store_is_lost_and_stays_listed_while_it_serves() {
 #[test]
 fn lost_node_that_returns_deletes_its_own_record() {
     let mut cluster = Cluster::default().start(4);
-    cluster.nodes[1..].iter_mut().for_each(|node| node.reaches_store = false);
-    cluster.run_for(SECOND * 20);
+    cluster.lose_all_but_first_node();
+    cluster.run_for(SECOND * 9);
+    assert_eq!(cluster.read_ring().lost_epochs.len(), 3);
     cluster.set_store_reachable(true);
     cluster.run_for(SECOND * 9);
     let ring = cluster.read_ring();
@@ -134,12 +162,12 @@ fn crashed_member_whose_key_an_operator_deletes_leaves_every_ring() {
 }
 
 #[test]
-fn remover_never_votes_during_a_promise_and_never_promises_after_a_vote() {
+fn remover_never_votes_during_a_promise_and_never_promises_while_a_vote_is_stored() {
     let (mut ledger, get_time) =
         (PromiseLedger::default(), |seconds| Timestamp::ZERO + Duration::from_secs(seconds));
     assert!(ledger.grant_promise(1, MAX_MEMBER_TIMEOUT, get_time(0)));
-    assert!(!ledger.cast_vote(1, DEFAULT_OUTAGE_LIMIT, get_time(5)));
-    assert!(ledger.cast_vote(1, DEFAULT_OUTAGE_LIMIT, get_time(6)));
+    assert!(!ledger.cast_vote(1, 1, DEFAULT_OUTAGE_LIMIT, get_time(5)));
+    assert!(ledger.cast_vote(1, 1, DEFAULT_OUTAGE_LIMIT, get_time(6)));
     for (seconds, has_record) in [(7, false), (1000, true)] {
         ledger.drop_old_votes(|_| has_record, get_time(seconds));
         assert!(!ledger.grant_promise(1, MAX_MEMBER_TIMEOUT, get_time(seconds)));

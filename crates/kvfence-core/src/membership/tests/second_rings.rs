@@ -227,7 +227,7 @@ fn operators_statement_also_covers_an_answer_that_the_store_lacks_so_far() {
 #[test]
 fn lost_members_that_serve_on_promises_are_no_second_ring() {
     let mut cluster = Cluster::default().start(5);
-    cluster.nodes[1..].iter_mut().for_each(|node| node.reaches_store = false);
+    cluster.lose_all_but_first_node();
     let end_time = cluster.now + SECOND * 60;
     cluster.wait_until(SECOND * 61, |cluster| {
         assert!((0..5).all(|index| !cluster.get_statistics(index).has_second_store));

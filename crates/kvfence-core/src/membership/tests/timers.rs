@@ -39,13 +39,16 @@ fn late_read_of_a_remover_deletes_no_record_with_a_later_heartbeat() {
 }
 
 #[test]
-fn late_results_restart_the_removal_timers() {
+fn store_errors_restart_the_removal_timers_and_late_results_do_not() {
     let (mut cluster, epoch) = start_strict_cluster(2);
+    for _ in 0..6 {
+        run_nodes(&mut cluster, &[1], 5000);
+        cluster.restore_store(&cluster.store.clone());
+    }
     cluster.nodes[1].result_delay = Duration::from_millis(1200);
-    run_nodes(&mut cluster, &[1], 30_000);
+    run_nodes(&mut cluster, &[1], 7500);
     assert!(cluster.read_ring().contains_epoch(&epoch));
-    cluster.nodes[1].result_delay /= 2;
-    run_nodes(&mut cluster, &[1], 10_000);
+    run_nodes(&mut cluster, &[1], 2500);
     assert!(!cluster.read_ring().contains_epoch(&epoch));
 }
 
@@ -74,7 +77,7 @@ fn keeps_epoch_with_result_delay(milliseconds: u64) -> bool {
 #[test]
 #[should_panic(expected = "known issue")]
 fn node_keeps_its_epoch_behind_a_queue_of_three_seconds() {
-    assert!(keeps_epoch_with_result_delay(2500));
+    assert!(keeps_epoch_with_result_delay(2700));
     assert!(
         keeps_epoch_with_result_delay(3000),
         "known issue: a heartbeat waits for the previous one's result"

@@ -14,6 +14,7 @@ impl Member {
     /// history that has all that the member has read, and only before the next heartbeat.
     pub fn plan_actions(&mut self, process: &mut Process, now: Timestamp) -> Vec<Action> {
         let mut actions = Vec::from_iter(self.plan_purge_writes(process).map(Action::from));
+        self.view.ask_silent_members(process, now);
         let voter = Voter { incarnation: self.epoch.incarnation, run: self.run, ledger: &mut process.ledger };
         actions.extend(self.view.plan_removals(Some(voter), process.random.generate_nonce(), now));
         if self.completes_purges() {

@@ -78,9 +78,25 @@ impl Member {
         process.goal == Goal::Serve && self.get_state(process) != MemberState::Active
     }
 
-    /// The oldest member reads all heartbeats for the joiners, which then read one key each.
+    /// One member reads all heartbeats for the joiners, which then read one key each.
     fn aggregates_progress(&self) -> bool {
-        self.standing.age_rank == 0 && self.standing.has_transition
+        self.standing.has_transition && (self.standing.age_rank == 0 || self.replaces_oldest_member)
+    }
+
+    /// Whether the oldest member is silent, and this one is its first successor that is not.
+    fn follows_silent_oldest_member(&self, process: &Process, now: Timestamp) -> bool {
+        let silence = process.config.timing.max_regular_silence();
+        let predecessors = self.view.neighbors.predecessors.iter();
+        predecessors
+            .take_while(|member| self.view.monitor.is_silent(member.epoch.incarnation, silence, now))
+            .any(|member| member.epoch.revision == self.standing.oldest_revision)
+    }
+
+    /// Whether the lease outlasts an action and the next heartbeat, if each takes as long as the last heartbeat. While
+    /// promises extend it, the store is slow for the other nodes too, and the ring needs the action.
+    pub fn has_time_for_action(&self, now: Timestamp) -> bool {
+        let end_time = self.lease.get_end_time();
+        now + self.schedule.reply_duration * 2 < end_time || end_time > self.lease.get_gap_time()
     }
 
     /// Whether the member could not survive an outage until it has retired a list of removers that have left the ring.
@@ -222,6 +238,7 @@ impl Member {
             self.view.monitor.restart_lost_timers();
         }
         self.heartbeat_revision = result.revision;
+        self.schedule.reply_duration = now.duration_since(sent_at);
         if now >= process.heartbeat_at + process.config.timing.max_regular_silence() {
             self.request_checks(process, now);
         }
@@ -233,6 +250,7 @@ impl Member {
             self.adopt_ring(process);
         }
         self.schedule.removal_at = self.view.monitor.find_next_removal_time(&self.view.cache, now);
+        self.replaces_oldest_member = self.follows_silent_oldest_member(process, now);
         self.stored_progress = snapshot.progress;
         let progress = self.compute_progress();
         for each in progress.into_iter().chain([snapshot.progress]) {
@@ -302,6 +320,7 @@ impl Member {
                 .iter()
                 .filter(|member| member.epoch.revision < self.epoch.revision)
                 .count(),
+            oldest_revision: ring.members.iter().map(|member| member.epoch.revision).min().unwrap_or(0),
             has_transition: ring.members.iter().any(|member| member.state != MemberState::Active),
             is_outnumbered: self.is_outnumbered(),
             // A change of the fingerprints raises the first value, but no member revision.
@@ -343,6 +362,10 @@ impl Member {
         process.heartbeat_at = now;
         process.counters.heartbeat_count += 1;
         process.ledger.drop_old_votes(|incarnation| self.view.cache.find_record(incarnation).is_some(), now);
+        let monitor = &self.view.monitor;
+        let find_sequence =
+            |each| Some(monitor.find_heartbeat(each).filter(|_| monitor.is_current(each))?.sequence);
+        process.ledger.drop_cleared_votes(find_sequence, sent_at, now);
         self.update_witness(sent_at, process);
         let is_linked = |fingerprint: &_| process.directory.is_linked(fingerprint, self.epoch.generation);
         let linked = Vec::from_iter(process.fingerprints.iter().copied().filter(is_linked));

@@ -78,6 +78,8 @@ struct Schedule {
     paced_at: Timestamp,
     /// The time of the heartbeat after which a silent record can be removed.
     removal_at: Option<Timestamp>,
+    /// The time from the sending of the last acknowledged heartbeat to its result.
+    reply_duration: Duration,
     /// Whether the next heartbeat should follow as soon as the ring's size allows.
     is_urgent: bool,
 }
@@ -87,6 +89,8 @@ struct Schedule {
 struct Standing {
     /// The number of older members.
     age_rank: usize,
+    /// The epoch revision of the oldest member.
+    oldest_revision: u64,
     /// Whether a member is not `Active`, and so may be waiting for the others' progress.
     has_transition: bool,
     /// Whether the members that share no secret with this one are more than those that do, or as many and older.
@@ -123,6 +127,8 @@ pub(super) struct Member {
     /// The lowest progress of all members: as the store has it, and as this member has last computed it.
     stored_progress: Progress,
     computed_progress: Option<Progress>,
+    /// Whether the member computes it because the oldest one is silent.
+    replaces_oldest_member: bool,
     linked_fingerprints: Vec<Fingerprint>,
     address_checks: AddressChecks,
     restart_key: Option<RestartKey>,
@@ -155,6 +161,7 @@ impl Member {
         view.apply_snapshot(&reads, snapshot, process, now);
         lease.renew_by_heartbeat(sent_at, epoch.revision, now);
         process.own_address.restart_timer(now);
+        process.ledger.restart_vote_timers();
         process.counters.epoch_count += 1;
         process.outputs.push_back(Output::BeginEpoch(epoch, log.get_history().clone()));
         let restart_key =
@@ -172,6 +179,7 @@ impl Member {
                 paced_at: sent_at,
                 removal_at: None,
                 interval: Duration::ZERO,
+                reply_duration: now.duration_since(sent_at),
                 is_urgent: true,
             },
             lease,
@@ -187,6 +195,7 @@ impl Member {
             handover_poll_at: None,
             stored_progress: Progress::default(),
             computed_progress: None,
+            replaces_oldest_member: false,
             linked_fingerprints: Vec::new(),
             address_checks: AddressChecks::default(),
             restart_key,

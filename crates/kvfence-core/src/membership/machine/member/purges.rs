@@ -173,7 +173,7 @@ impl Member {
 
     /// Returns the time from which the lost `record` can be deleted without votes.
     pub(super) fn find_expiry_time(&self, record: Record<'_>) -> Option<Timestamp> {
-        let has_stopped = record.entry.modify_revision < self.log.get_assurance_revision();
+        let has_stopped = record.is_lost && record.entry.modify_revision < self.log.get_assurance_revision();
         if has_stopped { Some(Timestamp::ZERO) } else { self.view.monitor.find_expiry_time(record) }
     }
 
@@ -187,7 +187,10 @@ impl Member {
         let blocking = self
             .view
             .cache
-            .iterate_lost()
+            .iterate_records()
+            .filter(|record| {
+                record.is_lost || self.view.monitor.serves_on_promises(record.registration.incarnation, now)
+            })
             .filter(|record| self.find_acknowledged_sequence(*record) < sequence);
         let expiry_times = Vec::from_iter(
             blocking.filter_map(|record| self.find_expiry_time(record)).filter(|time| now < *time),

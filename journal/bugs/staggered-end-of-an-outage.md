@@ -1,0 +1,25 @@
+# The first node that got etcd back emptied the cache
+
+**Found by** an independent tester (a model). After a change of etcd's password, one of 6 nodes got the new file 12 s before the others. The other five dropped their blocks: 93 of 600 hits.
+
+**Causes.**
+
+- Any node made a record lost after 8 s of silence, although its node was serving on promises and answered.
+- A remover stopped promising 6 s after it had the store back. Once most of a node's removers were back, its lease ended. The tester's run had only the first cause.
+
+**Fix.**
+
+- Before it makes a record lost, a node or a joiner sends `GetLease` to that member, and waits while the answer is a lease on promises. Nodes of 0.4.0 answer that request. A lease that rests on heartbeats
+  belongs to another store, and delays nothing.
+- A remover keeps promising to a node until it reads a heartbeat that is later than its own first read after the interruption.
+
+Both only delay a removal, and the model already allows any promise at any time, so no safety rule changed. The script now has 600 of 600 hits.
+
+**Rejected without a run.** Always promising would let one node that alone loses the store stop joins and purges for 275 s. Renewing every running promise would do the same for a node that is cut off within 6 s
+after an outage. Counting promise requests as a sign of life misses the nodes that read all heartbeats and are no removers, such as a restarted process.
+
+**Cost.** A member that stays without the store after an outage, or a majority without it, now stays in the ring for up to 275 s instead of 10 s. Joins, drains and purges wait for it, and a purge announces it among the
+lost members. Nodes of 0.4.0 in the ring still make others lost.
+
+**Tests.** `partial_outages.rs` in `kvfence-core`, and `outage_that_ends_for_each_node_at_another_time_ends_no_epoch` in the simulation. Five tests or fixtures had used the bug to get a lost node that serves.
+They now cut that node off from the one that makes it lost, and their assertions are unchanged.
