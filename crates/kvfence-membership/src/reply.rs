@@ -3,6 +3,7 @@
 //!
 //! A link delivers in order, so a handshake that began after the request cannot pass a queued reply. **A transaction is
 //! abandoned early only once a new connection works.** Behind a queue, that would take several times as long as the reply.
+//! etcd can also be slow only in its commits, so there a connection works once it has committed an empty transaction.
 
 use std::time::Duration;
 

@@ -15,7 +15,7 @@ use kvfence_local::{EtcdCluster, EtcdConfig, EtcdTlsFiles, Process, allocate_add
 use kvfence_membership::StoreClient;
 use kvfence_net::ClientSecurity;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use support::proxy::run_least_connections_proxy;
+use support::proxy::{run_least_connections_proxy, start_grpc_proxy};
 use support::{TestCluster, TestNode, create_store_client, create_store_client_with_timeout, wait_until};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
@@ -386,18 +386,37 @@ async fn refused_token_is_renewed_on_the_same_connection() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn token_from_before_a_wipe_is_replaced() {
-    let (mut etcd, password_file) = (start_with_authentication(), tempfile::NamedTempFile::new().unwrap());
+    let mut etcd = start_with_authentication();
+    let url = etcd.get_membership_url();
+    assert_token_is_replaced_after_a_wipe(&mut etcd, &url, 5).await;
+}
+
+/// The proxy hides the codes of etcd's errors, caches reads, and keeps its clients' connections through the wipe.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn user_authenticates_through_the_grpc_proxy_also_after_a_wipe() {
+    let mut etcd = start_with_authentication();
+    let (_proxy, url) = start_grpc_proxy(&etcd);
+    wait_until("the proxy listens", || {
+        std::net::TcpStream::connect(url.trim_start_matches("etcd://")).is_ok()
+    })
+    .await;
+    assert_token_is_replaced_after_a_wipe(&mut etcd, &url, 10).await;
+}
+
+async fn assert_token_is_replaced_after_a_wipe(etcd: &mut EtcdCluster, url: &str, max_error_count: u32) {
+    let password_file = tempfile::NamedTempFile::new().unwrap();
     // The token must have a higher Raft index than the new etcd reaches.
-    let mut store = connect_as_user(&etcd.get_membership_url(), password_file.path(), 20);
+    let mut store = connect_as_user(url, password_file.path(), 20);
     while store.execute(&build_put("key")).await.unwrap().revision < 100 {}
-    let mut store = connect_as_user(&etcd.get_membership_url(), password_file.path(), 2);
+    let mut store = connect_as_user(url, password_file.path(), 2);
     store.execute(&build_put("key")).await.unwrap();
     etcd.wipe().unwrap();
-    enable_authentication(&etcd);
+    enable_authentication(etcd);
     let mut error_count = 0;
     while let Err(error) = store.execute(&build_put("key")).await {
         error_count += 1;
-        assert!(error_count < 5, "{error}");
+        assert!(error_count < max_error_count, "{error}");
+        sleep(Duration::from_millis(200)).await;
     }
 }
 

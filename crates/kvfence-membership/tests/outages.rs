@@ -3,13 +3,12 @@
 
 mod support;
 
-use std::process::Command;
 use std::time::Duration;
 
-use kvfence_core::membership::store::Transaction;
-use kvfence_local::{EtcdCluster, EtcdConfig, Process, allocate_address};
+use kvfence_core::membership::store::{Selector, Transaction, Write};
+use kvfence_local::{EtcdCluster, EtcdConfig, allocate_address};
 use kvfence_net::ClientSecurity;
-use support::proxy::{Proxy, run_least_connections_proxy};
+use support::proxy::{Proxy, run_least_connections_proxy, run_slow_reply_proxy, start_grpc_proxy};
 use support::{
     TestCluster, TestCoordinator, TestNode, complete_purge, create_store_client_with_timeout, wait_until,
 };
@@ -175,12 +174,9 @@ async fn wipe_behind_silent_connections_starts_a_new_generation() {
 /// etcd's gRPC proxy keeps its clients' connections open through a restore.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restore_that_loses_a_purge_behind_a_grpc_proxy_ends_the_epochs() {
-    let (mut etcd, address) = (start_single_member(), allocate_address());
-    let mut command = Command::new("etcd");
-    command.args(["grpc-proxy", "start", "--endpoints", &etcd.get_addresses()[0]]);
-    command.arg(format!("--listen-addr={address}")).stderr(std::process::Stdio::null());
-    let _proxy = Process::spawn(command).unwrap();
-    let cluster = TestCluster::start(&format!("etcd://{address}"), &FLAGS, 2).await;
+    let mut etcd = start_single_member();
+    let (_proxy, url) = start_grpc_proxy(&etcd);
+    let cluster = TestCluster::start(&url, &FLAGS, 2).await;
     let (node, snapshot_path) = (&cluster.nodes[0], etcd.save_snapshot().unwrap());
     let (old_epoch, mut request) = (node.get_epoch().unwrap(), node.create_purge("acme"));
     request.are_old_nodes_stopped = true;
@@ -208,6 +204,25 @@ async fn reply_of_the_coordinator_outlasts_a_deep_queue() {
     let coordinator = TestCoordinator::start_new_cluster();
     let proxy = Proxy::start(vec![coordinator.address.clone()]).await;
     assert_only_a_lost_reply_fails(&proxy.url.replace("etcd", "embedded"), &proxy).await;
+}
+
+/// With a slow disk, new connections and local reads stay fast.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_slow_commit_of_etcd_keeps_its_reply() {
+    let (etcd, listener) = (start_single_member(), TcpListener::bind(allocate_address()).await.unwrap());
+    let (url, request_timeout) =
+        (format!("etcd://{}", listener.local_addr().unwrap()), Duration::from_secs(1));
+    tokio::spawn(run_slow_reply_proxy(
+        listener,
+        etcd.get_addresses().remove(0),
+        b"slow-key",
+        request_timeout * 2,
+    ));
+    let mut store = create_store_client_with_timeout(&url, &[], ClientSecurity::default(), request_timeout);
+    store.execute(&Transaction::default()).await.unwrap();
+    let (writes, reads) =
+        (vec![Write::Put("slow-key".into(), Vec::new())], vec![Selector::Key("slow-key".into())]);
+    assert!(store.execute(&Transaction { writes, reads, ..Transaction::default() }).await.unwrap().succeeded);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

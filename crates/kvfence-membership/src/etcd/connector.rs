@@ -14,8 +14,6 @@ use super::options::EtcdOptions;
 use super::session::{Session, describe_status, is_request_error, open_channel};
 use super::wire::{KeyRange, RANGE_METHOD};
 
-/// etcd checks passwords with bcrypt, which is slow when many nodes start together.
-const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The connections to a learner that a node holds at once. A voting member has at most one from each node.
 pub const MAX_LEARNER_CONNECTION_COUNT: usize = 256;
 /// A connection to a learner is held for this many request timeouts, which outlasts its selection.
@@ -111,28 +109,9 @@ impl Connector {
         find_first_success(attempts.collect()).await
     }
 
-    /// Whether the member answers a local read with the token of `session`. A token contains a Raft index, and after a
-    /// restore or a wipe etcd does not refuse it but waits for that index.
-    pub async fn accepts_token(&self, session: &Session) -> bool {
-        let read = session.call::<()>(RANGE_METHOD, KeyRange { serializable: true, ..self.probe.clone() });
-        timeout(self.request_timeout, read)
-            .await
-            .is_ok_and(|result| !result.is_err_and(|status| is_request_error(&status)))
-    }
-
-    /// Gives `session` a new token, if the node has an etcd user.
-    pub async fn authenticate_session(&self, session: &mut Session) -> Result<()> {
-        session.token = None;
-        if let Some(credentials) = self.read_files(EtcdOptions::read_credentials).await? {
-            let token = timeout(AUTHENTICATION_TIMEOUT, session.fetch_token(credentials)).await;
-            session.token = token.context("etcd did not answer the authentication request")??;
-        }
-        Ok(())
-    }
-
     /// Runs `read` on another thread, so that a slow file system does not stop the membership thread. At the
     /// thread limit it runs on this one, because the node needs the connection to keep its lease.
-    async fn read_files<T: Send + 'static>(
+    pub async fn read_files<T: Send + 'static>(
         &self,
         read: impl FnOnce(&EtcdOptions) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {

@@ -1,5 +1,6 @@
 //! etcd as the membership store. The driver uses transactions only: no etcd leases and no watches.
 
+mod authentication;
 mod compaction;
 mod connector;
 mod key_space;
@@ -21,12 +22,13 @@ use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Channel;
 
+use self::authentication::{Authenticator, accepts_token};
 use self::compaction::{compact_history, compute_compaction_interval};
 use self::connector::{Connector, MAX_LEARNER_CONNECTION_COUNT};
 use self::key_space::KeySpace;
 use self::latency::AdaptiveTimeout;
 pub use self::options::{CompactionMode, EtcdOptions};
-use self::session::{Session, describe_status, is_request_error};
+use self::session::{Session, describe_status, is_request_error, require_answer};
 use self::wire::{KeyRange, MEMBER_LIST_METHOD, MemberListResponse, TXN_METHOD, TxnResponse};
 
 use crate::reply::wait_for_reply;
@@ -47,6 +49,7 @@ pub(crate) struct EtcdClient {
     is_reconnected: bool,
     /// `Some(None)` if etcd needs no token, and `None` before authentication.
     token: Option<Option<AsciiMetadataValue>>,
+    authenticator: Authenticator,
     /// etcd's id of the cluster that gave the last result.
     cluster_id: Option<u64>,
     /// The number of etcd's voting members, or 0 while it is unknown.
@@ -80,6 +83,7 @@ impl EtcdClient {
             is_reconnected: true,
             channel: None,
             token: None,
+            authenticator: Authenticator::new(request_timeout),
             cluster_id: None,
             voter_count: Arc::default(),
             node_count: 0,
@@ -95,7 +99,7 @@ impl EtcdClient {
         let response = wait_for_reply(
             adaptive_timeout.run_call(call),
             adaptive_timeout.wait_for_timeout(),
-            || self.select_member(),
+            || self.find_faster_member(transaction, &session),
             &mut replacement,
             self.connector.request_timeout,
         )
@@ -139,14 +143,38 @@ impl EtcdClient {
             None => self.select_member().await.map(|member| self.adopt_member(member))?,
         };
         let mut session = Session { channel, token: self.token.clone().flatten() };
-        if self.is_reconnected && session.token.is_some() && !self.connector.accepts_token(&session).await {
+        if self.is_reconnected && session.token.is_some() && !accepts_token(&self.connector, &session).await?
+        {
             self.token = None;
         }
         if self.token.is_none() {
-            self.connector.authenticate_session(&mut session).await?;
+            session.token = None;
+            if let Some(credentials) = self.connector.read_files(EtcdOptions::read_credentials).await? {
+                let result =
+                    self.authenticator.fetch_token(&session, credentials, &self.connector.probe).await;
+                session.token = result.map_err(|status| {
+                    self.channel = is_request_error(&status).then(|| session.channel.clone());
+                    describe_status(status)
+                })?;
+            }
             self.token = Some(session.token.clone());
         }
         Ok(session)
+    }
+
+    /// Returns a new connection once it has committed the reads of the overdue `transaction`. If all commits are slow,
+    /// the transaction's own reply arrives first. Without that reply, the next heartbeat would fail its condition.
+    async fn find_faster_member(
+        &self,
+        transaction: &Transaction,
+        session: &Session,
+    ) -> Result<(SocketAddr, Channel)> {
+        let (target, channel) = self.select_member().await?;
+        let reads = Transaction { reads: transaction.reads.clone(), ..Transaction::default() };
+        let session = Session { channel, token: session.token.clone() };
+        let call = session.call::<()>(TXN_METHOD, self.key_space.encode_transaction(&reads));
+        require_answer(timeout(self.connector.request_timeout, call).await?)?;
+        Ok((target, session.channel))
     }
 
     async fn select_member(&self) -> Result<(SocketAddr, Channel)> {

@@ -1,5 +1,6 @@
 //! A connection to one etcd member.
 
+use std::error::Error;
 use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
@@ -13,10 +14,23 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::wire::{AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse, KeyRange, RANGE_METHOD};
+use super::wire::{
+    AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse, KeyRange, RANGE_METHOD, RequestOp,
+    TXN_METHOD, TxnRequest,
+};
 
 /// Above the member list of the largest ring with the longest names.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
+
+/// Parts of etcd's refusals of a user or token. Its gRPC proxy, and for some of them etcd itself, sends the code `Unknown`.
+const AUTHENTICATION_MESSAGES: [&str; 6] = [
+    "user name is empty",
+    "invalid auth token",
+    "permission denied",
+    "authentication failed",
+    "auth store",
+    "auth: revision in header is old",
+];
 
 #[derive(Clone)]
 pub struct Session {
@@ -43,12 +57,35 @@ impl Session {
     }
 
     /// Returns a token, or `None` if etcd has authentication disabled. Each member expires a token separately.
-    pub async fn fetch_token(&self, credentials: AuthenticateRequest) -> Result<Option<AsciiMetadataValue>> {
+    pub async fn fetch_token(
+        &self,
+        credentials: AuthenticateRequest,
+    ) -> Result<Option<AsciiMetadataValue>, Status> {
         match self.call::<AuthenticateResponse>(AUTHENTICATE_METHOD, credentials).await {
-            Ok(response) => Ok(Some(response.token.parse()?)),
+            Ok(response) => {
+                response.token.parse().map(Some).map_err(|_| Status::internal("etcd's token is not ASCII"))
+            }
             Err(status) if status.message().contains("authentication is not enabled") => Ok(None),
-            Err(status) => Err(describe_status(status)),
+            Err(status) => Err(status),
         }
+    }
+
+    /// Reads `probe` on the member itself. etcd's gRPC proxy would answer a
+    /// plain read from its cache, so it is a transaction.
+    pub async fn read_locally(&self, probe: &KeyRange) -> Result<(), Status> {
+        let read = RequestOp {
+            request_range: Some(KeyRange { serializable: true, ..probe.clone() }),
+            ..RequestOp::default()
+        };
+        self.call(TXN_METHOD, TxnRequest { success: vec![read], ..TxnRequest::default() }).await
+    }
+}
+
+/// Returns an error unless a working member has produced `result`.
+pub fn require_answer<T>(result: Result<T, Status>) -> Result<()> {
+    match result {
+        Err(status) if !is_request_error(&status) => Err(describe_status(status)),
+        _ => Ok(()),
     }
 }
 
@@ -62,18 +99,17 @@ pub async fn open_channel(endpoint: &Endpoint, target: SocketAddr, probe: KeyRan
         ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
     });
     let session = Session { channel: endpoint.connect_with_connector(connector).await?, token: None };
-    match session.call::<()>(RANGE_METHOD, KeyRange { serializable: true, ..probe }).await {
-        Err(status) if !is_request_error(&status) => Err(describe_status(status)),
-        _ => Ok(session.channel),
-    }
+    require_answer(session.call::<()>(RANGE_METHOD, KeyRange { serializable: true, ..probe }).await)?;
+    Ok(session.channel)
 }
 
 /// Whether a working etcd member produced `status`, as opposed to a broken connection or a member
 /// without a leader.
 pub fn is_request_error(status: &Status) -> bool {
     matches!(status.code(), Code::InvalidArgument | Code::Unauthenticated | Code::PermissionDenied)
-        || status.message().contains("auth store")
-        || status.message().contains("auth: revision in header is old")
+        || AUTHENTICATION_MESSAGES
+            .iter()
+            .any(|message| status.message().contains(message) && status.source().is_none())
 }
 
 pub fn describe_status(status: Status) -> anyhow::Error {

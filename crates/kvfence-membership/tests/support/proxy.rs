@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_local::EtcdCluster;
+use kvfence_local::{EtcdCluster, Process, allocate_address};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -87,6 +88,39 @@ async fn forward_bytes(
     }
     faults.wait_for(|faults| faults.is_closing).await?;
     Ok(())
+}
+
+/// Starts etcd's gRPC proxy in front of the first member, and returns its process and membership URL.
+pub fn start_grpc_proxy(etcd: &EtcdCluster) -> (Process, String) {
+    let (mut command, address) = (std::process::Command::new("etcd"), allocate_address());
+    command.args(["grpc-proxy", "start", "--endpoints", &etcd.get_addresses()[0]]);
+    command.arg(format!("--listen-addr={address}")).stderr(std::process::Stdio::null());
+    (Process::spawn(command).unwrap(), format!("etcd://{address}"))
+}
+
+/// Forwards connections to `target`, and delays each reply that contains `marker` by `delay`.
+pub async fn run_slow_reply_proxy(
+    listener: TcpListener,
+    target: String,
+    marker: &'static [u8],
+    delay: Duration,
+) {
+    while let Ok((client, _)) = listener.accept().await {
+        let server = TcpStream::connect(&target).await.unwrap();
+        client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
+        let ((mut requests, mut client), (mut replies, mut server)) =
+            (client.into_split(), server.into_split());
+        tokio::spawn(async move { tokio::io::copy(&mut requests, &mut server).await });
+        tokio::spawn(async move {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(byte_count @ 1..) = replies.read(&mut buffer).await {
+                if buffer[..byte_count].windows(marker.len()).any(|window| window == marker) {
+                    sleep(delay).await;
+                }
+                _ = client.write_all(&buffer[..byte_count]).await;
+            }
+        });
+    }
 }
 
 /// Forwards each connection to the backend with the fewest. `backends` has each address with its connection count from other clients.
