@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::io::wake_signal::WakeSignal;
 use anyhow::{Context, bail};
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_core::ring::{MemberState, Ring};
+use kvfence_core::ring::{Epoch, Member, MemberState, Ring};
 use kvfence_core::time::Timestamp;
 use kvfence_membership::Membership;
 use kvfence_net::clock::read_clock;
@@ -58,24 +58,38 @@ pub(crate) async fn watch_memory_handover(node: &Node, membership: &Membership) 
             .members
             .iter()
             .any(|member| member.epoch == store.epoch() && member.state == MemberState::Transit);
-        if is_joining && !node.is_filled() && is_memory_handed_over(&ring, membership).await {
+        if !is_joining || node.is_filled() {
+            continue;
+        }
+        let own_revision =
+            state.get_handover().map_or(0, |handover| handover.get_memory_handed_over_revision());
+        let fetch_revision = |member| fetch_memory_revision(membership, member);
+        if is_memory_handed_over(&ring, (store.epoch(), own_revision), fetch_revision).await {
             node.record_memory_handover(store.epoch());
         }
     }
 }
 
-async fn is_memory_handed_over(ring: &Ring, membership: &Membership) -> bool {
+/// Asks only the other members, because a node behind a NAT may not reach its own address.
+async fn is_memory_handed_over<'a, Revision: Future<Output = Option<u64>>>(
+    ring: &'a Ring,
+    (own_epoch, own_revision): (Epoch, u64),
+    fetch_revision: impl Fn(&'a Member) -> Revision,
+) -> bool {
     for member in &ring.members {
-        let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, fetch_status(membership, &member.address)).await else {
-            return false;
-        };
-        if status.epoch != Some(member.epoch.to_string())
-            || status.moves.memory_handed_over_revision < ring.version.member_revision
-        {
+        let revision =
+            if member.epoch == own_epoch { Some(own_revision) } else { fetch_revision(member).await };
+        if revision < Some(ring.version.member_revision) {
             return false;
         }
     }
     true
+}
+
+/// Returns the member revision under which `member` has handed over the blocks in its memory.
+async fn fetch_memory_revision(membership: &Membership, member: &Member) -> Option<u64> {
+    let status = timeout(STATUS_TIMEOUT, fetch_status(membership, &member.address)).await.ok()?.ok()?;
+    (status.epoch == Some(member.epoch.to_string())).then_some(status.moves.memory_handed_over_revision)
 }
 
 /// Hands over all blocks, and returns when it should leave.
@@ -235,6 +249,27 @@ mod tests {
     fn only_a_refused_connection_shows_that_a_member_has_stopped() {
         let kinds = [ErrorKind::ConnectionRefused, ErrorKind::NetworkUnreachable, ErrorKind::ConnectionReset];
         assert_eq!(kinds.map(|kind| shows_stop(Err(NetError::Io(kind.into()).into()))), [true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn memory_handover_needs_no_answer_from_the_own_address() {
+        let build_member = |epoch| Member {
+            name: "a".into(),
+            address: "a".into(),
+            epoch,
+            weight: 1,
+            state: MemberState::Transit,
+        };
+        let members = [EPOCH, Epoch { incarnation: EPOCH.incarnation + 1, ..EPOCH }].map(build_member).into();
+        let mut ring = Ring { members, ..Ring::default() };
+        ring.version.member_revision = 5;
+        for (own_revision, peer_revision, expected) in
+            [(5, Some(5), true), (4, Some(5), false), (5, Some(4), false), (5, None, false)]
+        {
+            let fetch_revision =
+                |member: &Member| std::future::ready(peer_revision.filter(|_| member.epoch != EPOCH));
+            assert_eq!(is_memory_handed_over(&ring, (EPOCH, own_revision), fetch_revision).await, expected);
+        }
     }
 
     #[tokio::test]
