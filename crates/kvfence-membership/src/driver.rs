@@ -114,7 +114,7 @@ impl Driver {
             if needs_fingerprints {
                 self.update_fingerprints();
             }
-            if self.hooks.is_shedding_requests() {
+            if self.hooks.take_refusal() || self.hooks.is_shedding_requests() {
                 self.machine.record_overload(read_clock());
             }
             self.machine.set_handed_over_revision(self.hooks.get_handed_over_revision());

@@ -47,4 +47,9 @@ pub trait NodeHooks: Send + Sync {
     fn is_shedding_requests(&self) -> bool {
         false
     }
+    /// Whether the node has closed a connection since the last call, at its connection limit or for other TLS settings.
+    /// That may have been a check of its address, which then fails although the address leads to the node.
+    fn take_refusal(&self) -> bool {
+        false
+    }
 }

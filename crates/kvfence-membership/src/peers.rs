@@ -1,7 +1,5 @@
 //! Sends membership messages to other nodes.
 
-use std::io::ErrorKind;
-
 use kvfence_core::frame::FrameError;
 use kvfence_core::membership::{PeerCall, PeerReply};
 use kvfence_core::message::{Reply, Request, Response};
@@ -48,17 +46,16 @@ async fn exchange_messages(connection: &mut Connection, call: &PeerCall) -> Resu
     }
 }
 
-/// Whether a member can end a handshake with `error`: during an upgrade or a rotation of credentials, or at
-/// its connection limit.
+/// Whether `error` is a refusal that a member sends during an upgrade or a rotation of credentials, or at its connection
+/// limit. A member that closes a connection without one knows that, and reports it in [`NodeHooks::take_refusal`].
+///
+/// [`NodeHooks::take_refusal`]: crate::NodeHooks::take_refusal
 pub fn may_come_from_member(error: &NetError) -> bool {
     match error {
         NetError::Refused(HandshakeRefusal::ClusterMismatch { .. }) => false,
         NetError::Frame(error) => matches!(error, FrameError::VersionMismatch(_)),
-        NetError::Io(error) => matches!(
-            error.kind(),
-            ErrorKind::ConnectionReset | ErrorKind::ConnectionAborted | ErrorKind::BrokenPipe
-        ),
-        _ => true,
+        NetError::Io(_) => false,
+        error => !error.is_closed_by_peer(),
     }
 }
 
@@ -102,14 +99,15 @@ mod tests {
             encode_refusal(HandshakeRefusal::VersionMismatch, PROTOCOL_VERSION - 1),
             encode_refusal(HandshakeRefusal::VersionMismatch, PROTOCOL_VERSION + 1),
             encode_refusal(HandshakeRefusal::InvalidToken, PROTOCOL_VERSION),
-            Vec::new(),
         ] {
             assert_eq!(check_server(&response).await.unwrap(), PeerReply::Declined);
         }
     }
 
     #[tokio::test]
-    async fn other_cluster_or_service_fails_the_address_check() {
+    async fn other_cluster_other_service_or_closing_proxy_fails_the_address_check() {
+        assert!(check_server(&[]).await.is_err());
+        assert!(!may_come_from_member(&NetError::Tls(std::io::ErrorKind::UnexpectedEof.into())));
         let mismatch = HandshakeRefusal::ClusterMismatch { server: "other".into(), client: "default".into() };
         assert!(check_server(&encode_refusal(mismatch, PROTOCOL_VERSION)).await.is_err());
         assert!(check_server(b"HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\n\r\n").await.is_err());

@@ -184,6 +184,22 @@ async fn node_that_answers_no_address_check_stays_while_it_sheds_requests() {
 }
 
 #[tokio::test]
+async fn node_whose_address_closes_each_connection_leaves_unless_it_does_that_itself() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let mut cluster = TestCluster::start(&coordinator.url, &["--member-timeout", "2s"], 2).await;
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = proxy.local_addr().unwrap().to_string();
+    tokio::spawn(async move { while proxy.accept().await.is_ok() {} });
+    let has_left = |node: &TestNode| node.membership.get_statistics().phase == Phase::Unreachable;
+    cluster.add_advertising_node("refusing", Some(&address));
+    cluster.nodes[2].hooks.is_refusing.store(true, Ordering::Relaxed);
+    wait_until("the refusing node serves", || cluster.nodes[2].is_serving()).await;
+    cluster.add_advertising_node("proxied", Some(&address));
+    wait_until("the proxied node has left", || has_left(&cluster.nodes[3])).await;
+    assert!(!has_left(&cluster.nodes[2]));
+}
+
+#[tokio::test]
 async fn node_with_a_wrong_address_leaves_and_joins_again_once_the_address_leads_to_it() {
     let coordinator = TestCoordinator::start_new_cluster();
     let mut cluster = TestCluster::start(&coordinator.url, &[], 2).await;

@@ -51,6 +51,17 @@ impl NetError {
         matches!(self, Self::Io(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)))
     }
 
+    /// Whether the peer has closed or reset the connection without a message. A proxy in front of it does the same.
+    pub fn is_closed_by_peer(&self) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, UnexpectedEof};
+        match self {
+            Self::Io(error) | Self::Tls(error) => {
+                matches!(error.kind(), ConnectionReset | ConnectionAborted | BrokenPipe | UnexpectedEof)
+            }
+            error => matches!(error, Self::Closed),
+        }
+    }
+
     /// Whether the server's certificate has expired by this machine's clock.
     pub fn is_expired_certificate(&self) -> bool {
         let Self::Tls(error) = self else { return false };

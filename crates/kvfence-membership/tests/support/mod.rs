@@ -123,6 +123,7 @@ impl History {
 pub struct Hooks {
     pub state: Mutex<NodeState>,
     pub is_shedding: AtomicBool,
+    pub is_refusing: AtomicBool,
     is_paused: AtomicBool,
     history: Arc<History>,
 }
@@ -170,6 +171,10 @@ impl NodeHooks for Hooks {
 
     fn is_making_progress(&self) -> bool {
         !self.is_paused.load(Ordering::Relaxed)
+    }
+
+    fn take_refusal(&self) -> bool {
+        self.is_refusing.load(Ordering::Relaxed)
     }
 
     fn is_shedding_requests(&self) -> bool {
@@ -308,6 +313,7 @@ impl TestCluster {
         let hooks = Arc::new(Hooks {
             state: Mutex::default(),
             is_shedding: false.into(),
+            is_refusing: false.into(),
             is_paused: false.into(),
             history: self.history.clone(),
         });

@@ -89,6 +89,7 @@ pub(crate) async fn serve_clients(
         let Some(permit) = permit.or_else(acquire_peer_permit) else {
             let cause = format!("the node is at its limit of {connection_limit} connections");
             node.state().metrics().record_connection_error("connection_limit", peer, &cause);
+            node.record_refusal();
             let security = node.subscribe_security().borrow().clone();
             refusals
                 .spawn(async move { refuse(stream, &security, HandshakeRefusal::ConnectionLimit).await })
@@ -104,6 +105,9 @@ pub(crate) async fn serve_clients(
                 serve_connection(stream, &node, thread_index, is_above_limit).await
             };
             if let Err(error) = serve.await {
+                if error.may_be_tls_mismatch() {
+                    node.record_refusal();
+                }
                 node.state().metrics().record_connection_error(error.get_label(), peer, &error);
             }
             node.state().metrics().connections.dec();

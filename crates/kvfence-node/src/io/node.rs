@@ -34,6 +34,8 @@ pub(crate) struct Node {
     registration_changed: Notify,
     /// Set at the start of the drain.
     is_stopping: AtomicBool,
+    /// See [`NodeHooks::take_refusal`].
+    has_refusal: AtomicBool,
     /// The last epoch to which all members have handed over the blocks in their memory.
     filled_epoch: Mutex<Option<Epoch>>,
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
@@ -58,6 +60,7 @@ impl Node {
             security: watch::Sender::new(security),
             registration_changed: Notify::new(),
             is_stopping: AtomicBool::new(false),
+            has_refusal: AtomicBool::new(false),
             filled_epoch: Mutex::default(),
             membership: OnceLock::new(),
             checkpoint: OnceLock::new(),
@@ -135,6 +138,11 @@ impl Node {
 
     pub(crate) fn is_draining(&self) -> bool {
         self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// Records that the node has closed a connection whose client may get no answer.
+    pub(crate) fn record_refusal(&self) {
+        self.has_refusal.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn record_memory_handover(&self, epoch: Epoch) {
@@ -257,6 +265,10 @@ impl NodeHooks for Node {
     fn is_making_progress(&self) -> bool {
         let now = read_clock();
         !self.watchdogs.iter().any(|watchdog| watchdog.is_stuck(now))
+    }
+
+    fn take_refusal(&self) -> bool {
+        self.has_refusal.swap(false, Ordering::Relaxed)
     }
 
     fn is_shedding_requests(&self) -> bool {

@@ -26,6 +26,11 @@ pub(crate) enum ConnectionError {
 }
 
 impl ConnectionError {
+    /// Whether a peer with other TLS settings can have caused the error.
+    pub(crate) fn may_be_tls_mismatch(&self) -> bool {
+        matches!(self, Self::Net(error @ (NetError::Tls(_) | NetError::Frame(_))) if !error.is_closed_by_peer())
+    }
+
     /// Returns the cause as one of a fixed set of metric labels.
     pub(crate) fn get_label(&self) -> &'static str {
         match self {

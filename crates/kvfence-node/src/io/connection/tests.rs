@@ -469,14 +469,28 @@ async fn stalled_clients_release_their_memory_and_connections() {
 }
 
 #[tokio::test]
+async fn client_with_tls_counts_as_refused_and_a_port_probe_does_not() {
+    let node = TestNode::start(2 * MIB).await;
+    for (bytes, expected) in [(&[][..], false), (&[0x16; HEADER_BYTES], true)] {
+        let mut stream = TcpStream::connect(&node.address).await.unwrap();
+        stream.write_all(bytes).await.and(stream.shutdown().await).unwrap();
+        _ = stream.read_to_end(&mut Vec::new()).await;
+        node.wait_until(|_| node.node.state().metrics().connections.get() == 0).await;
+        assert_eq!(node.node.take_refusal(), expected);
+    }
+}
+
+#[tokio::test]
 async fn connections_are_bounded_and_notified_of_ring_changes() {
     let node = TestNode::start(2 * MIB).await;
     let mut clients = Vec::new();
     for _ in 0..CONNECTION_LIMIT {
         clients.push(node.connect().await);
     }
+    assert!(!node.node.take_refusal());
     assert!(node.try_connect(Claims::UNRESTRICTED).await.is_err());
     assert_eq!(node.node.state().metrics().collect_connection_errors()["connection_limit"], 1);
+    assert_eq!([node.node.take_refusal(), node.node.take_refusal()], [true, false]);
     let ring_version =
         RingVersion { generation: EPOCH.generation, revision: 7, member_revision: 7, nonce: 0 };
     node.node.set_ring(Arc::new(Ring { version: ring_version, ..Ring::default() }));
