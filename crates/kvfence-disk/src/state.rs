@@ -15,6 +15,7 @@
 mod admission;
 mod budget;
 mod config;
+mod confirmations;
 mod disk_state;
 mod drive;
 mod ended_copies;
@@ -36,9 +37,10 @@ mod writes;
 
 pub use admission::{AdmissionMode, WriteCause};
 pub use config::{Config, ConfigError, ENTRY_BYTES, MAX_DRIVE_COUNT, PARTITION_BYTES};
+pub use confirmations::Confirmation;
 pub use disk_state::{DiskState, Probe};
 pub use ended_copies::{EndCause, EndedCopy};
-pub use forecast::MoveForecast;
+pub use forecast::{MoveForecast, RecordState};
 pub use health::{DriveHealth, MAX_CONSECUTIVE_ERRORS, RETRY_DELAY, STALL_TIMEOUT};
 pub use listing::ListedBlock;
 pub(crate) use listing::{ListCursor, LogSnapshot, RecordSnapshot};

@@ -62,8 +62,15 @@ pub enum Role {
 pub struct Capabilities(pub u64);
 
 impl Capabilities {
-    /// The features of this build. Protocol 3 itself defines none.
-    pub const SUPPORTED: Self = Self(0);
+    /// The sender of a move understands the decisions `Written`, `Unwritten` and `Later`.
+    pub const WRITE_RECEIPTS: Self = Self(1);
+    /// The features of this build.
+    pub const SUPPORTED: Self = Self::WRITE_RECEIPTS;
+
+    /// Whether the set has each feature of `other`.
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
 }
 
 const UNEXPECTED_MESSAGE: NetError = NetError::Protocol("unexpected handshake message");
@@ -175,19 +182,24 @@ async fn connect_target(
         .into(),
         error => error,
     });
-    match (answer?, &token) {
-        (Handshake::Welcome { .. }, None) => {}
+    let capabilities = match (answer?, &token) {
+        (Handshake::Welcome { capabilities, .. }, None) => capabilities,
         (Handshake::Challenge { nonce }, Some(token)) => {
             record_progress();
             let nonces = [client_nonce, nonce];
             let answer = Handshake::Answer { proofs: token.create_proofs(Side::Client, &nonces) };
             match exchange(&mut connection, &answer).await? {
-                Handshake::Welcome { proofs, .. } if token.verify_proofs(Side::Server, &nonces, &proofs) => {}
+                Handshake::Welcome { proofs, capabilities }
+                    if token.verify_proofs(Side::Server, &nonces, &proofs) =>
+                {
+                    capabilities
+                }
                 _ => return Err(HandshakeRefusal::InvalidToken.into()),
             }
         }
         _ => return Err(UNEXPECTED_MESSAGE),
-    }
+    };
+    connection.receiver.set_capabilities(capabilities);
     connection.receiver.set_message_limit(MAX_RESPONSE_BYTES);
     connection.receiver.set_low_water_mark(low_water_mark);
     Ok((connection, send_queue))
@@ -289,6 +301,7 @@ async fn authenticate_client(
         }
     };
     let capabilities = Capabilities(capabilities.0 & Capabilities::SUPPORTED.0);
+    connection.receiver.set_capabilities(capabilities);
     send(connection, &Handshake::Welcome { proofs, capabilities }).await?;
     Ok((claims, credential))
 }

@@ -12,11 +12,11 @@ use kvfence_core::limits::MAX_REQUEST_BYTES;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, ReadBuf};
 
-use crate::NetError;
 use crate::arrival::ArrivalTime;
 use crate::low_water_mark::LowWaterMark;
 use crate::scratch::{READ_AHEAD_BYTES, SCRATCH_BYTES, Scratch};
 use crate::tls_stream::{RECORD_BYTES, TlsReader};
+use crate::{Capabilities, NetError};
 
 /// A busy connection lets the thread's other tasks run after this many bytes.
 const YIELD_INTERVAL_BYTES: usize = 8 << 20;
@@ -48,6 +48,7 @@ pub struct Receiver {
     unread_payload_bytes: usize,
     bytes_since_yield: usize,
     message_limit: usize,
+    capabilities: Capabilities,
     arrival_time: Option<ArrivalTime>,
     low_water_mark: Option<LowWaterMark>,
 }
@@ -72,9 +73,19 @@ impl Receiver {
             unread_payload_bytes: 0,
             bytes_since_yield: 0,
             message_limit,
+            capabilities: Capabilities(0),
             arrival_time: None,
             low_water_mark: None,
         }
+    }
+
+    /// The features that both sides have. It is empty before the handshake.
+    pub fn capabilities(&self) -> Capabilities {
+        self.capabilities
+    }
+
+    pub(crate) fn set_capabilities(&mut self, capabilities: Capabilities) {
+        self.capabilities = capabilities;
     }
 
     /// Sets the largest encoded message that [`Self::receive`] accepts, in bytes.

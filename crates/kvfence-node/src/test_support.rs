@@ -65,6 +65,11 @@ pub(crate) fn create_key(number: u64) -> BlockKey {
     BlockKey(key)
 }
 
+/// The inverse of [`create_key`].
+pub(crate) fn get_key_number(key: &BlockKey) -> u64 {
+    u64::from_le_bytes(key.0[..8].try_into().unwrap()).rotate_right(1)
+}
+
 /// Returns bytes that depend on `number` and whose period divides no extent size.
 pub(crate) fn generate_content(number: u64, byte_count: usize) -> Vec<u8> {
     let period: Vec<_> = (1..=127).flat_map(|index| (number + 1).wrapping_mul(index).to_le_bytes()).collect();

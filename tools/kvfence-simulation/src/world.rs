@@ -336,7 +336,10 @@ impl World {
     /// Returns the number of blocks on the running node at `host`.
     pub fn count_blocks(&self, host: HostId) -> usize {
         let mut block_count = 0;
-        self.nodes[&host].state.get_store().inspect(|store| store.visit_copies(|_, _, _| block_count += 1));
+        self.nodes[&host]
+            .state
+            .get_store()
+            .inspect(|store| store.visit_copies(|_, _, _, _| block_count += 1));
         block_count
     }
 
@@ -402,7 +405,8 @@ impl World {
     fn check_misses(&mut self) {
         for miss in std::mem::take(&mut self.context.checker.misses) {
             if !self.context.checker.may_have_lost_blocks_since(miss.started_at) {
-                let is_held = self.nodes.values().any(|node| node.has_findable_copy(&miss, &self.context));
+                let is_held = self.nodes.values().any(|node| node.has_findable_copy(&miss, &self.context))
+                    && !self.nodes.values().any(|node| node.was_moving_import(&miss));
                 self.context.checker.counters.checked_miss_count += 1;
                 self.context.checker.report_if(is_held, Violation::FalseMiss);
             }

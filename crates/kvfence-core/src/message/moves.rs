@@ -69,10 +69,10 @@ pub struct Receipt {
     pub decisions: Vec<Decision>,
 }
 
-/// What the receiver has done with an offered block.
+/// What the receiver has done with an offered block. The last three need the capability `WRITE_RECEIPTS`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
-    /// It has a copy, as a target of the offered placement.
+    /// It has a copy, as a target of the offered placement. That copy may never get a record.
     Held {
         /// The age of that copy at some time after the offer, if it is older than the offered one.
         higher_age: Option<Duration>,
@@ -83,4 +83,33 @@ pub enum Decision {
     NotTarget,
     /// It has applied a purge of the block, which the sender has yet to apply.
     Purged,
+    /// Like `Held`, and a drive that is in use has written the copy.
+    Written {
+        /// See `Held`.
+        higher_age: Option<Duration>,
+    },
+    /// Like `Held`, but a drive has yet to write the copy. A sender with a record keeps that, and offers it again.
+    Unwritten {
+        /// See `Held`.
+        higher_age: Option<Duration>,
+        /// Whether no drive of the receiver is in use.
+        is_disk_out_of_use: bool,
+    },
+    /// It has no copy for a reason that will pass. A sender with a record keeps that, and offers it again.
+    Later {
+        /// See `Unwritten`.
+        is_disk_out_of_use: bool,
+    },
+}
+
+impl Decision {
+    /// Returns what the decision means for a sender without a record of the block, or without the capability.
+    #[must_use]
+    pub fn ignore_record(self) -> Self {
+        match self {
+            Self::Written { higher_age } | Self::Unwritten { higher_age, .. } => Self::Held { higher_age },
+            Self::Later { .. } => Self::Declined,
+            decision => decision,
+        }
+    }
 }

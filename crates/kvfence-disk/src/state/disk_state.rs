@@ -10,6 +10,7 @@ use kvfence_core::time::Timestamp;
 
 use super::admission::{Admission, AdmissionMode};
 use super::config::{Config, ConfigError, ENTRY_BYTES, PARTITION_BYTES};
+use super::confirmations::Confirmation;
 use super::drive::Drive;
 use super::ended_copies::{EndCause, EndedCopy};
 use super::health::DriveHealth;
@@ -46,6 +47,8 @@ pub struct DiskState {
     pub(super) first_fill_bytes: u64,
     pub(super) retention: Retention,
     pub(super) counters: Counters,
+    /// See [`Self::get_lost_copy_count`].
+    pub(super) lost_copy_count: u64,
     pub(super) ended_copies: VecDeque<EndedCopy>,
     /// The partition at which the maintenance continues.
     pub(super) maintenance_cursor: usize,
@@ -66,6 +69,7 @@ impl DiskState {
             first_fill_bytes: config.first_fill_bytes,
             retention: Retention::new(&config),
             counters: Counters::default(),
+            lost_copy_count: 0,
             ended_copies: VecDeque::new(),
             maintenance_cursor: 0,
             is_writable: true,
@@ -110,10 +114,11 @@ impl DiskState {
         }
     }
 
-    /// Sets the placement of the block's entry, written or not.
+    /// Sets the placement of the block's entry, written or not, and clears its confirmation.
     pub fn set_placement(&mut self, name: BlockName, placement: Placement) {
         if let Some(slot) = self.index.find(name) {
             self.index.get_mut(slot).info.placement = placement;
+            self.confirm_entry(slot, Confirmation::None);
         }
     }
 
@@ -209,7 +214,7 @@ impl DiskState {
         let drive = &mut self.drives[usize::from(entry.drive_index)];
         if entry.stage == Stage::Queued {
             self.admission.budget.add(self.index.count_record_bytes(slot));
-            self.index.unlink(&mut drive.write_queue, slot);
+            drive.dequeue_write(&mut self.index, slot);
         } else {
             drive.log.remove_record(&mut self.index, slot);
         }
@@ -218,6 +223,9 @@ impl DiskState {
 
     /// Removes an entry for `cause`, unless it is purged.
     pub(super) fn end_entry(&mut self, slot: u32, cause: EndCause) {
+        if matches!(cause, EndCause::Capacity | EndCause::Quota) {
+            self.record_loss(slot);
+        }
         let (entry, partition) = (self.index.get(slot), self.index.get_partition(slot));
         if entry.is_evicted && self.ended_copies.len() < MAX_ENDED_COPY_COUNT {
             let tenant = &partition.namespace.tenant;
@@ -237,6 +245,20 @@ impl DiskState {
         self.remove_entry(slot);
     }
 
+    /// Removes an entry for space on a drive or in the index. That of a duplicate is no eviction.
+    pub(super) fn evict_entry(&mut self, slot: u32) {
+        if self.index.get(slot).is_duplicate() {
+            return self.remove_entry(slot);
+        }
+        self.counters.evicted_blocks += u64::from(self.index.is_slot_live(slot));
+        self.end_entry(slot, EndCause::Capacity);
+    }
+
+    /// Whether a drive or the index has been full since the state was created.
+    pub(super) fn has_evicted(&self) -> bool {
+        self.counters.evicted_blocks > 0
+    }
+
     /// Returns the oldest copy that the host has not taken.
     pub fn pop_ended_copy(&mut self) -> Option<EndedCopy> {
         self.ended_copies.pop_front()
@@ -254,22 +276,23 @@ impl DiskState {
             .expect("a tier has a drive")
     }
 
-    /// Removes the oldest records until an entry of a new namespace fits. Returns `false` if there are too few.
+    /// Removes duplicates, and then the oldest records, until an entry of a new namespace fits. Returns `false` if there are too few.
     pub(super) fn free_index_memory(&mut self) -> bool {
         while self.index.count_memory_bytes() + ENTRY_BYTES + PARTITION_BYTES > self.config.index_bytes {
-            let Some(slot) = self.drives[self.find_densest_drive()].log.find_oldest_record() else {
-                return false;
-            };
-            self.end_entry(slot, EndCause::Capacity);
-            self.counters.evicted_blocks += 1;
+            let find_oldest = || self.drives[self.find_densest_drive()].log.find_oldest_record();
+            let Some(slot) = self.index.find_duplicate().or_else(find_oldest) else { return false };
+            self.evict_entry(slot);
         }
         true
     }
 
-    /// Removes the tenant's oldest entry if its records exceed `max_bytes`. Returns whether it did.
+    /// Removes a duplicate of the tenant, or else its oldest entry, if its records exceed `max_bytes`. Returns whether it did.
     pub(super) fn evict_above_quota(&mut self, tenant: &str, max_bytes: u64) -> bool {
         if self.index.get_usage(tenant).record_bytes <= max_bytes {
             return false;
+        } else if let Some(slot) = self.index.find_duplicate_of_tenant(tenant) {
+            self.remove_entry(slot);
+            return true;
         }
         self.end_entry(
             self.index.find_oldest_of_tenant(tenant).expect("the tenant has entries"),

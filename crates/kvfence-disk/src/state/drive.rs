@@ -1,7 +1,7 @@
 //! The state of one drive.
 
 use super::health::{DriveHealth, HealthMonitor, ReadMeter};
-use super::index::EntryList;
+use super::index::{EntryList, Index};
 use super::log::Log;
 use super::read_queue::ReadQueue;
 use super::reclamation::Reclamation;
@@ -10,6 +10,8 @@ use crate::layout::DriveLayout;
 pub(super) struct Drive {
     pub(super) log: Log,
     pub(super) write_queue: EntryList,
+    /// The size of the records in `write_queue`.
+    pub(super) queued_bytes: u64,
     pub(super) reclamation: Reclamation,
     pub(super) reads: ReadQueue,
     pub(super) read_meter: ReadMeter,
@@ -21,11 +23,22 @@ impl Drive {
         Self {
             log: Log::new(layout, &[]),
             write_queue: EntryList::default(),
+            queued_bytes: 0,
             reclamation: Reclamation::default(),
             reads: ReadQueue::default(),
             read_meter: ReadMeter::default(),
             monitor: HealthMonitor::default(),
         }
+    }
+
+    pub(super) fn queue_write(&mut self, index: &mut Index, slot: u32) {
+        index.link(&mut self.write_queue, slot);
+        self.queued_bytes += index.count_record_bytes(slot);
+    }
+
+    pub(super) fn dequeue_write(&mut self, index: &mut Index, slot: u32) {
+        index.unlink(&mut self.write_queue, slot);
+        self.queued_bytes -= index.count_record_bytes(slot);
     }
 
     pub(super) fn is_healthy(&self) -> bool {

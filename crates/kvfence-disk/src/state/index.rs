@@ -12,6 +12,7 @@ use kvfence_core::keys::BlockKey;
 use slab::Slab;
 
 use super::config::{Config, ENTRY_BYTES, PARTITION_BYTES};
+use super::confirmations::Confirmation;
 use super::secrets::{KeyMemory, SecretSlab};
 use super::statistics::TenantUsage;
 use crate::block::{AgeOrigin, BlockInfo, BlockName, IdHasher};
@@ -57,10 +58,21 @@ pub(super) struct Entry {
     pub(super) stage: Stage,
     /// Whether the host's memory lacks the block.
     pub(super) is_evicted: bool,
+    pub(super) confirmation: Confirmation,
     serial: u64,
     partition_slot: u32,
     previous: u32,
     next: u32,
+}
+
+impl Entry {
+    pub(super) fn is_sole_copy(&self) -> bool {
+        self.is_evicted && self.confirmation == Confirmation::None
+    }
+
+    pub(super) fn is_duplicate(&self) -> bool {
+        self.confirmation == Confirmation::Written
+    }
 }
 
 /// A list that is linked through the entries. Each entry is in exactly one.
@@ -91,6 +103,8 @@ pub(super) struct Partition {
     hasher: IdHasher,
     /// The entries with [`Entry::is_evicted`].
     evicted_count: u64,
+    /// The entries with [`Entry::is_sole_copy`].
+    pub(super) sole_copy_count: u64,
 }
 
 impl Partition {
@@ -112,6 +126,8 @@ pub(super) struct Index {
     pub(super) secrets: SecretSlab,
     pub(super) partitions: Slab<Partition>,
     tenants: BTreeMap<Arc<str>, Tenant>,
+    /// The partition's slot and the own one of each entry with [`Entry::is_duplicate`].
+    duplicates: BTreeSet<(u32, u32)>,
     seed: u64,
     last_serial: u64,
     slot_count: usize,
@@ -140,6 +156,7 @@ impl Index {
             secrets: SecretSlab(key_memory),
             partitions: Slab::new(),
             tenants: BTreeMap::new(),
+            duplicates: BTreeSet::new(),
             seed: config.seed,
             last_serial: 0,
             slot_count: 0,
@@ -216,10 +233,44 @@ impl Index {
     }
 
     pub(super) fn set_evicted(&mut self, slot: u32, is_evicted: bool) {
+        self.update_entry(slot, |entry| entry.is_evicted = is_evicted);
+    }
+
+    /// The entry must be in no segment, or within [`Log::update_record`](super::log::Log::update_record).
+    pub(super) fn set_confirmation(&mut self, slot: u32, confirmation: Confirmation) {
+        let entry = &self.entries[slot as usize];
+        if confirmation == Confirmation::Written {
+            self.duplicates.insert((entry.partition_slot, slot));
+        } else if entry.is_duplicate() {
+            self.duplicates.remove(&(entry.partition_slot, slot));
+        }
+        self.update_entry(slot, |entry| entry.confirmation = confirmation);
+    }
+
+    fn update_entry(&mut self, slot: u32, update: impl FnOnce(&mut Entry)) {
         let entry = &mut self.entries[slot as usize];
-        let count = &mut self.partitions[entry.partition_slot as usize].evicted_count;
-        *count =
-            *count + u64::from(is_evicted) - u64::from(std::mem::replace(&mut entry.is_evicted, is_evicted));
+        let partition = &mut self.partitions[entry.partition_slot as usize];
+        partition.evicted_count -= u64::from(entry.is_evicted);
+        partition.sole_copy_count -= u64::from(entry.is_sole_copy());
+        update(entry);
+        partition.evicted_count += u64::from(entry.is_evicted);
+        partition.sole_copy_count += u64::from(entry.is_sole_copy());
+    }
+
+    /// Returns the index memory that remains if the duplicates are removed.
+    pub(super) fn count_kept_memory_bytes(&self) -> u64 {
+        self.count_memory_bytes() - self.duplicates.len() as u64 * ENTRY_BYTES
+    }
+
+    pub(super) fn find_duplicate(&self) -> Option<u32> {
+        self.duplicates.first().map(|&(_, slot)| slot)
+    }
+
+    pub(super) fn find_duplicate_of_tenant(&self, tenant: &str) -> Option<u32> {
+        let mut partition_slots = self.tenants.get(tenant)?.partition_slots.values();
+        let duplicate =
+            partition_slots.find_map(|&slot| self.duplicates.range((slot, 0)..=(slot, u32::MAX)).next());
+        duplicate.map(|&(_, slot)| slot)
     }
 
     /// Counts the entries with [`Entry::is_evicted`] that [`Self::purge`] would cover.
@@ -244,6 +295,7 @@ impl Index {
                     by_age: BTreeSet::new(),
                     hasher,
                     evicted_count: 0,
+                    sole_copy_count: 0,
                 }) as u32
             });
         self.last_serial += 1;
@@ -255,6 +307,7 @@ impl Index {
             drive_index: drive_index as u8,
             stage: Stage::Queued,
             is_evicted: false,
+            confirmation: Confirmation::None,
             serial: self.last_serial,
             partition_slot,
             previous: NO_SLOT,
@@ -278,6 +331,7 @@ impl Index {
     pub(super) fn remove(&mut self, slot: u32) {
         self.secrets.erase(slot);
         self.set_evicted(slot, false);
+        self.set_confirmation(slot, Confirmation::None);
         let hash = self.compute_block_id(slot);
         let entry = self.entries.remove(slot as usize);
         let table_entry = self.shards[select_shard(hash)].find_entry(hash, |&other| other == slot);

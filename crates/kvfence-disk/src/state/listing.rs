@@ -8,6 +8,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use serde::{Deserialize, Serialize};
 
+use super::confirmations::Confirmation;
 use super::disk_state::DiskState;
 use super::index::Stage;
 use super::log::Log;
@@ -33,6 +34,10 @@ pub struct ListedBlock<'a> {
     pub info: BlockInfo,
     /// Whether the block has left the host's memory since its last offer.
     pub is_evicted: bool,
+    /// What another node has answered to its offer.
+    pub confirmation: Confirmation,
+    /// The drive that has the record, or will get it.
+    pub drive_index: u8,
     /// The segments that its drive has opened since the record's write or last use. A drain sorts by this.
     pub idle_segment_count: u32,
 }
@@ -78,13 +83,17 @@ impl DiskState {
         }
     }
 
-    /// Records that the host has lost its memory, and makes every block older by `added_age`. It visits each entry.
+    /// Records that the host has lost its memory and its confirmations, and makes every block older by `added_age`. It
+    /// visits each entry.
     pub fn forget_memory(&mut self, added_age: Duration) {
         self.index.add_age(added_age);
         for slot in 0..self.index.count_slots() as u32 {
             match self.index.is_slot_live(slot).then(|| self.index.get(slot).stage) {
                 Some(Stage::Queued) => self.remove_entry(slot),
-                Some(_) => self.index.set_evicted(slot, true),
+                Some(_) => {
+                    self.index.set_evicted(slot, true);
+                    self.confirm_entry(slot, Confirmation::None);
+                }
                 None => {}
             }
         }
@@ -98,6 +107,8 @@ impl DiskState {
             id: self.index.compute_block_id(slot),
             info: entry.info,
             is_evicted: entry.is_evicted,
+            confirmation: entry.confirmation,
+            drive_index: entry.drive_index,
             idle_segment_count: match entry.stage {
                 Stage::Queued => 0,
                 _ => log.sequence - entry.last_use.max(log.get_sequence(entry.offset)),

@@ -2,10 +2,12 @@
 //!
 //! A segment becomes free only when it has no record and no [`SegmentPin`]. So no write reaches an offset that has
 //! a record or I/O in flight.
+//!
+//! A segment is *sparse* if it is closed, and its records without the duplicates fill at most half of it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::index::{EntryList, Index};
+use super::index::{EntryList, Index, Stage};
 use crate::layout::DriveLayout;
 
 /// The lifetime of a segment of [`Stream::Long`] over that of a short one.
@@ -27,6 +29,8 @@ pub(super) enum Stream {
 #[derive(Clone, Default)]
 struct Segment {
     records: EntryList,
+    /// The size of its records without the duplicates.
+    kept_bytes: u64,
     pin_count: u32,
     /// The order in which the segments were opened, from 1. It is 0 for a free segment.
     sequence: u32,
@@ -45,6 +49,10 @@ pub(super) struct Log {
     free_indexes: VecDeque<u32>,
     /// The indexes of the other segments, by stream and sequence number.
     used_indexes: BTreeMap<(Stream, u32), u32>,
+    /// The kept bytes and the index of each sparse segment.
+    sparse_segments: BTreeSet<(u64, u32)>,
+    /// The other bytes of those segments.
+    sparse_gain_bytes: u64,
     /// By [`Stream`].
     heads: [Option<Head>; 2],
     /// The segment that is being reclaimed, until it is free.
@@ -70,6 +78,8 @@ impl Log {
                 .filter(|&index| get_sequence(index) > 0)
                 .map(|index| ((Stream::Short, get_sequence(index)), index))
                 .collect(),
+            sparse_segments: BTreeSet::new(),
+            sparse_gain_bytes: 0,
             heads: [None; 2],
             victim_index: None,
             sequence: sequences.iter().copied().max().unwrap_or(0),
@@ -88,7 +98,23 @@ impl Log {
 
     /// Whether each head that is open has a free segment to follow it, and at least one segment is free.
     pub(super) fn has_free_reserve(&self) -> bool {
-        self.free_indexes.len() >= self.heads.iter().flatten().count().max(1)
+        self.free_indexes.len() >= self.count_reserve_segments()
+    }
+
+    fn count_reserve_segments(&self) -> usize {
+        self.heads.iter().flatten().count().max(1)
+    }
+
+    /// Returns how many bytes of records with `record_bytes` each fit before a segment that is not sparse must be
+    /// reclaimed. One segment remains for the space that records of other sizes waste.
+    pub(super) fn count_spare_bytes(&self, record_bytes: u64) -> u64 {
+        let round_down = |byte_count: u64| byte_count - byte_count % record_bytes;
+        let segment_bytes = round_down(self.layout.segment_bytes);
+        let head_bytes = self.heads.iter().flatten().map(|head| self.layout.segment_bytes - head.used_bytes);
+        let free_bytes = self.free_indexes.len() as u64 * segment_bytes
+            + round_down(head_bytes.min().unwrap_or(0))
+            + self.sparse_gain_bytes;
+        free_bytes.saturating_sub((self.count_reserve_segments() as u64 + 1) * segment_bytes)
     }
 
     pub(super) fn count_used_segments(&self) -> usize {
@@ -97,6 +123,10 @@ impl Log {
 
     pub(super) fn has_victim(&self) -> bool {
         self.victim_index.is_some()
+    }
+
+    pub(super) fn is_in_victim(&self, offset: u64) -> bool {
+        self.victim_index == Some(self.locate_segment(offset))
     }
 
     pub(super) fn fits_in_head(&self, stream: Stream, byte_count: u64) -> bool {
@@ -139,6 +169,23 @@ impl Log {
         Some((sequence, stream, records))
     }
 
+    /// Makes the sparsest segment whose writes have ended the victim, if `can_copy` accepts its kept bytes. Returns its
+    /// records.
+    pub(super) fn select_sparse_victim(
+        &mut self,
+        index: &Index,
+        can_copy: impl FnOnce(u64) -> bool,
+    ) -> Option<EntryList> {
+        assert!(!self.has_victim(), "another segment is being reclaimed");
+        let get_records = |segment_index: u32| &self.segments[segment_index as usize].records;
+        let &(kept_bytes, segment_index) = self.sparse_segments.iter().find(|&&(_, segment_index)| {
+            index.iter_list(get_records(segment_index)).all(|slot| index.get(slot).stage == Stage::Stored)
+        })?;
+        let records = *get_records(segment_index);
+        self.victim_index = (kept_bytes == 0 || can_copy(kept_bytes)).then_some(segment_index);
+        self.has_victim().then_some(records)
+    }
+
     pub(super) fn find_oldest_record(&self) -> Option<u32> {
         let index = self.find_oldest_segment(|_, segment| segment.records.length > 0)?;
         self.segments[index as usize].records.get_first()
@@ -148,15 +195,47 @@ impl Log {
     pub(super) fn add_record(&mut self, index: &mut Index, slot: u32, offset: u64) {
         let segment_index = self.locate_segment(offset);
         index.get_mut(slot).offset = offset;
-        index.link(&mut self.segments[segment_index as usize].records, slot);
+        self.update_segment(segment_index, |segment| {
+            index.link(&mut segment.records, slot);
+            segment.kept_bytes += count_kept_bytes(index, slot);
+        });
         self.record_count += 1;
     }
 
     pub(super) fn remove_record(&mut self, index: &mut Index, slot: u32) {
         let segment_index = self.locate_segment(index.get(slot).offset);
-        index.unlink(&mut self.segments[segment_index as usize].records, slot);
+        self.update_segment(segment_index, |segment| {
+            index.unlink(&mut segment.records, slot);
+            segment.kept_bytes -= count_kept_bytes(index, slot);
+        });
         self.record_count -= 1;
         self.release_if_unused(segment_index);
+    }
+
+    /// Calls `update`, which may change whether the entry in `slot` is a duplicate.
+    pub(super) fn update_record(&mut self, index: &mut Index, slot: u32, update: impl FnOnce(&mut Index)) {
+        if index.get(slot).stage == Stage::Queued {
+            return update(index);
+        }
+        self.update_segment(self.locate_segment(index.get(slot).offset), |segment| {
+            segment.kept_bytes -= count_kept_bytes(index, slot);
+            update(index);
+            segment.kept_bytes += count_kept_bytes(index, slot);
+        });
+    }
+
+    /// Calls `update`, and then decides whether the segment is sparse.
+    fn update_segment(&mut self, segment_index: u32, update: impl FnOnce(&mut Segment)) {
+        let (is_head, segment_bytes) = (self.is_head(segment_index), self.layout.segment_bytes);
+        let segment = &mut self.segments[segment_index as usize];
+        if self.sparse_segments.remove(&(segment.kept_bytes, segment_index)) {
+            self.sparse_gain_bytes -= segment_bytes - segment.kept_bytes;
+        }
+        update(segment);
+        if !is_head && segment.sequence > 0 && segment.kept_bytes <= segment_bytes / 2 {
+            self.sparse_segments.insert((segment.kept_bytes, segment_index));
+            self.sparse_gain_bytes += segment_bytes - segment.kept_bytes;
+        }
     }
 
     pub(super) fn pin(&mut self, offset: u64) -> SegmentPin {
@@ -181,6 +260,7 @@ impl Log {
 
     fn close_head(&mut self, stream: Stream) {
         if let Some(head) = self.heads[stream as usize].take() {
+            self.update_segment(head.segment_index, |_| {});
             self.release_if_unused(head.segment_index);
         }
     }
@@ -199,13 +279,17 @@ impl Log {
 
     fn release_if_unused(&mut self, segment_index: u32) {
         let is_head = self.is_head(segment_index);
-        let segment = &mut self.segments[segment_index as usize];
+        let segment = &self.segments[segment_index as usize];
         if segment.records.length == 0 && segment.pin_count == 0 && !is_head {
             let used_index = self.used_indexes.remove(&(segment.stream, segment.sequence));
             assert!(used_index.is_some(), "the segment is already free");
-            segment.sequence = 0;
+            self.update_segment(segment_index, |segment| segment.sequence = 0);
             self.free_indexes.push_back(segment_index);
             self.victim_index.take_if(|index| *index == segment_index);
         }
     }
+}
+
+fn count_kept_bytes(index: &Index, slot: u32) -> u64 {
+    if index.get(slot).is_duplicate() { 0 } else { index.count_record_bytes(slot) }
 }

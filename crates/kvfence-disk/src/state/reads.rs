@@ -192,6 +192,7 @@ impl DiskState {
         let entry = self.index.is_live(job.id).then(|| self.index.get(job.id.slot));
         let info = entry.map(|entry| entry.info).filter(|info| !limits.is_expired(info.age_origin));
         if has_failed && entry.is_some_and(|entry| entry.offset == job.offset) {
+            self.record_loss(job.id.slot);
             self.remove_entry(job.id.slot);
         }
         self.counters.read_errors += u64::from(has_failed);

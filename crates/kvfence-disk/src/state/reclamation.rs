@@ -1,4 +1,4 @@
-//! Which records of the oldest segment are copied before it is freed.
+//! Which segment is freed next, and which of its records are copied before that.
 
 use std::cmp::Reverse;
 
@@ -25,7 +25,35 @@ impl Reclamation {
         self.removals.is_empty() && self.copies.is_empty()
     }
 
-    /// Selects a victim, and keeps its records that were used in the last half of its lifetime. That window
+    /// Selects a sparse victim, and keeps all of its records but the duplicates. Returns `false` if there is none, or the
+    /// budget lacks the bytes. Under pressure a copy is worth less than a new record, so a tier that `has_evicted` spends
+    /// only the upper half of the burst.
+    pub(super) fn plan_compaction(
+        &mut self,
+        log: &mut Log,
+        index: &Index,
+        admission: &mut Admission,
+        has_evicted: bool,
+    ) -> bool {
+        assert!(self.is_done(), "the previous victim has work left");
+        let can_copy = |byte_count| match has_evicted {
+            true => admission.has_move_budget(byte_count),
+            false => admission.budget.available_bytes >= byte_count,
+        };
+        let Some(records) = log.select_sparse_victim(index, can_copy) else { return false };
+        for slot in index.iter_list(&records) {
+            let (id, record_bytes) = (index.get_id(slot), index.count_record_bytes(slot));
+            if index.is_live(id) && !index.get(slot).is_duplicate() && admission.admit_copy(record_bytes) {
+                self.copies.push((id, record_bytes));
+            } else {
+                self.removals.push(id);
+            }
+        }
+        self.sort_copies(index);
+        true
+    }
+
+    /// Selects the oldest segment as the victim, and keeps its records that were used in the last half of its lifetime. That window
     /// shrinks with the available budget, because a copy of a long-idle record is worth less than a new record. The short
     /// stream's window shrinks first.
     /// `journal/disk-log.md` compares other windows.
@@ -64,7 +92,11 @@ impl Reclamation {
                 self.removals.push(id);
             }
         }
-        // Records that were adjacent stay so, and can still be read in one call.
+        self.sort_copies(index);
+    }
+
+    /// Records that were adjacent stay so, and can still be read in one call.
+    fn sort_copies(&mut self, index: &Index) {
         self.copies.sort_unstable_by_key(|&(id, _)| Reverse(index.get(id.slot).offset));
     }
 }

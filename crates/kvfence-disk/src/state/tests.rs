@@ -1,6 +1,7 @@
 //! Tests of the decisions, on drives that complete each job when the test says so.
 
 mod admission;
+mod duplicates;
 mod model;
 mod reads;
 mod records;

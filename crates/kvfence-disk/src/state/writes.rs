@@ -8,6 +8,7 @@ use kvfence_core::time::Timestamp;
 
 use super::admission::WriteCause;
 use super::disk_state::{DiskState, MAX_REMOVALS_PER_CALL};
+use super::drive::Drive;
 use super::health::Call;
 use super::index::{EntryId, Stage, compute_hash};
 use super::log::{SegmentPin, Stream};
@@ -20,7 +21,7 @@ const BATCH_BYTES: u64 = PAGE_BYTES as u64;
 /// The write queues together hold at most this fraction of the index, so a stalled drive displaces few records.
 const QUEUE_SHARE_DIVISOR: usize = 4;
 /// Reclamation starts when less than this fraction of the index is free, so that used records are still copied.
-const INDEX_RESERVE_DIVISOR: u64 = 32;
+pub(super) const INDEX_RESERVE_DIVISOR: u64 = 32;
 /// A full index that spans fewer segments loses single records instead, because one segment is too much of it.
 const MIN_INDEXED_SEGMENT_COUNT: usize = 8;
 
@@ -37,6 +38,8 @@ pub enum Offer {
     OverTenantLimit,
     /// The record is larger than a segment of every drive.
     TooLarge,
+    /// The block is from another node, and would cause the first eviction.
+    Full,
     /// Writes are stopped, no drive is healthy, or the drive's queue is full.
     Unavailable,
 }
@@ -144,7 +147,7 @@ impl DiskState {
         match self.admit_block(name, &info, cause, limits, now) {
             Ok(drive_index) => {
                 let slot = self.index.insert(name, info, drive_index);
-                self.index.link(&mut self.drives[drive_index].write_queue, slot);
+                self.drives[drive_index].queue_write(&mut self.index, slot);
                 Offer::Queued
             }
             Err(refusal) => {
@@ -180,12 +183,8 @@ impl DiskState {
             return WriteStep::Idle;
         }
         self.admission.budget.advance(now);
-        let needs_reclamation = self.needs_reclamation(drive_index);
+        self.plan_reclamation(drive_index);
         let drive = &mut self.drives[drive_index];
-        if needs_reclamation {
-            self.admission.budget.limit_burst(self.config.max_burst_bytes_when_full);
-            drive.reclamation.plan(&mut drive.log, &self.index, &mut self.admission);
-        }
         if !drive.reclamation.removals.is_empty() {
             let start = drive.reclamation.removals.len().saturating_sub(MAX_REMOVALS_PER_CALL);
             drive.reclamation.removals.split_off(start).into_iter().for_each(|id| self.evict_if_present(id));
@@ -254,6 +253,7 @@ impl DiskState {
                     log.add_record(&mut self.index, slot, record.offset);
                 }
             } else if self.index.contains(record.id) {
+                self.record_loss(slot);
                 self.remove_entry(slot);
             }
         }
@@ -290,8 +290,10 @@ impl DiskState {
         if !self.is_writable || self.drives[drive_index].write_queue.length as usize >= queue_limit {
             return Err(Offer::Unavailable);
         }
-        let log = &self.drives[drive_index].log;
-        if log.sequence < log.layout.segment_count && self.first_fill_bytes >= record_bytes {
+        if cause == WriteCause::Move && !self.has_room_for_move(drive_index, record_bytes, 0) {
+            return Err(Offer::Full);
+        }
+        if self.is_first_fill(drive_index, record_bytes) {
             self.first_fill_bytes -= record_bytes;
             self.admission.budget.add(record_bytes);
         }
@@ -309,6 +311,12 @@ impl DiskState {
         };
         self.admission.budget.add(record_bytes);
         Err(refusal)
+    }
+
+    /// Whether [`Config::first_fill_bytes`](super::Config::first_fill_bytes) pays for `byte_count` further bytes.
+    pub(super) fn is_first_fill(&self, drive_index: usize, byte_count: u64) -> bool {
+        let log = &self.drives[drive_index].log;
+        log.sequence < log.layout.segment_count && self.first_fill_bytes >= byte_count
     }
 
     /// Selects a healthy drive in proportion to its size. The blocks of one run share a drive, so a lost drive
@@ -329,14 +337,25 @@ impl DiskState {
         Ok(selected.expect("the point is below the total size").0)
     }
 
-    fn needs_reclamation(&self, drive_index: usize) -> bool {
+    /// Selects a victim if the drive or the index needs one. A sparse one would free no entry of the index.
+    fn plan_reclamation(&mut self, drive_index: usize) {
         let drive = &self.drives[drive_index];
-        let free_index_bytes = self.config.index_bytes - self.index.count_memory_bytes();
+        let free_index_bytes = self.config.index_bytes - self.index.count_kept_memory_bytes();
         let is_index_full = free_index_bytes < self.config.index_bytes / INDEX_RESERVE_DIVISOR
-            && drive.log.count_used_segments() >= MIN_INDEXED_SEGMENT_COUNT;
-        !drive.log.has_victim()
-            && drive.reclamation.is_done()
-            && (!drive.log.has_free_reserve() || is_index_full && self.find_densest_drive() == drive_index)
+            && drive.log.count_used_segments() >= MIN_INDEXED_SEGMENT_COUNT
+            && self.find_densest_drive() == drive_index;
+        if drive.log.has_victim()
+            || !drive.reclamation.is_done()
+            || drive.log.has_free_reserve() && !is_index_full
+        {
+            return;
+        }
+        self.admission.budget.limit_burst(self.config.max_burst_bytes_when_full);
+        let has_evicted = self.has_evicted();
+        let Drive { log, reclamation, .. } = &mut self.drives[drive_index];
+        if is_index_full || !reclamation.plan_compaction(log, &self.index, &mut self.admission, has_evicted) {
+            reclamation.plan(log, &self.index, &mut self.admission);
+        }
     }
 
     fn get_stream(&self, slot: u32) -> Stream {
@@ -345,8 +364,7 @@ impl DiskState {
 
     fn evict_if_present(&mut self, id: EntryId) {
         if self.index.contains(id) {
-            self.counters.evicted_blocks += u64::from(self.index.is_live(id));
-            self.end_entry(id.slot, super::EndCause::Capacity);
+            self.evict_entry(id.slot);
         }
     }
 
@@ -397,7 +415,7 @@ impl DiskState {
                 break;
             }
             let offset = drive.log.allocate(stream, record_bytes);
-            self.index.unlink(&mut drive.write_queue, slot);
+            drive.dequeue_write(&mut self.index, slot);
             drive.log.add_record(&mut self.index, slot, offset);
             let namespace = self.index.get_partition(slot).namespace.clone();
             self.retention.record_write(&namespace.tenant, record_bytes);

@@ -12,7 +12,7 @@ use kvfence_core::ring::{Epoch, Member, MemberState, Ring};
 use kvfence_core::time::Timestamp;
 use kvfence_membership::Membership;
 use kvfence_net::clock::read_clock;
-use kvfence_net::{Connection, NetError, WorkerPool, erase_scratch_buffer};
+use kvfence_net::{Capabilities, Connection, NetError, WorkerPool, erase_scratch_buffer};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -45,13 +45,14 @@ pub(crate) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = 
     Ok(async move { scanner.spawn(polling).await.expect("the handover does not panic") })
 }
 
-/// Tells a joining node with a disk when it has the members' blocks in memory. Those on their drives can keep it in
-/// `Transit` for an hour, which must not hold up a rollout.
+/// Tells a joining node when it has the members' blocks in memory, if it or a sender has a disk. The blocks on their drives
+/// can keep it in `Transit` for an hour, which must not hold up a rollout.
 pub(crate) async fn watch_memory_handover(node: &Node, membership: &Membership) -> Infallible {
     loop {
         sleep(STATUS_TIMEOUT).await;
         let (state, ring) = (node.state(), node.state().get_ring());
-        let Some(store) = state.get_store().filter(|_| state.store_context().disk().is_some()) else {
+        let has_disk = state.store_context().disk().is_some() || state.get_move_progress().has_disk_offer;
+        let Some(store) = state.get_store().filter(|_| has_disk) else {
             continue;
         };
         let is_joining = ring
@@ -103,43 +104,45 @@ pub(crate) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
         end = wait_for_drain_end(node.state(), drain, &mut pending_count) => end,
         () = wait_until_no_receiver(node, membership, drain) => DrainEnd::NoReceiver,
     };
-    let declined_count = node.state().get_handover().map_or(0, |handover| handover.count_declined_blocks());
-    let (block_count, disk_block_count) =
-        (pending_count, node.state().get_move_progress().required_disk_count);
+    let progress = node.state().get_move_progress();
+    let lost_count = node
+        .state()
+        .get_handover()
+        .map_or(pending_count, |handover| handover.count_lost_blocks(read_clock()));
     match end {
         DrainEnd::AllMembersLeave => {
-            tracing::info!(block_count, "the drain ended because all members stop; the blocks are lost")
-        }
-        DrainEnd::Complete if declined_count > 0 => {
-            tracing::warn!(declined_count, "the drain ended; the blocks that their targets declined are lost")
-        }
-        DrainEnd::TimedOut if pending_count == 0 && disk_block_count > 0 => {
             tracing::info!(
-                disk_block_count,
-                "the drain has moved all blocks in memory; the older ones on disk had no time"
+                block_count = lost_count,
+                "the drain ended because all members stop; the blocks are lost"
             )
         }
-        DrainEnd::Complete => tracing::info!("the drain is complete"),
-        cause => {
+        DrainEnd::Complete if lost_count == 0 => tracing::info!("the drain is complete"),
+        DrainEnd::Complete => {
             tracing::warn!(
-                ?cause,
-                pending_count,
-                declined_count,
-                "the drain ended early; the remaining blocks are lost"
+                lost_count,
+                "the drain ended; the blocks that were declined or unreadable are lost"
             )
         }
+        DrainEnd::TimedOut if progress.required_count == 0 && lost_count <= progress.required_disk_count => {
+            tracing::info!(
+                disk_block_count = lost_count,
+                "the drain has offered all blocks in memory; the remaining ones on disk had no time"
+            )
+        }
+        cause => tracing::warn!(?cause, lost_count, "the drain ended early; the remaining blocks are lost"),
     }
 }
 
-/// Updates `pending_count`, the number of blocks that have not moved, for as long as the epoch lasts.
+/// Updates `pending_count`, an estimate of the blocks that have not moved, for as long as the epoch lasts.
 async fn wait_for_drain_end(state: &NodeState, mut drain: Drain, pending_count: &mut u64) -> DrainEnd {
     loop {
         let end = state.poll_drain_end(&mut drain, read_clock());
-        let progress = state.get_move_progress();
-        if progress.member_state == Some(MemberState::Standby) && !progress.is_scan_pending {
-            *pending_count = progress.required_count;
-        } else if let Some(store) = state.get_store() {
-            *pending_count = store.get_usage().block_count as u64;
+        if let Some(store) = state.get_store() {
+            let progress = state.get_move_progress();
+            let is_scanned = progress.member_state == Some(MemberState::Standby) && !progress.is_scan_pending;
+            let memory_count =
+                if is_scanned { progress.required_count } else { store.get_usage().block_count as u64 };
+            *pending_count = memory_count + store.count_unconfirmed_blocks_outside_memory(read_clock());
         }
         match end {
             Some(end) => return end,
@@ -198,6 +201,7 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
     let membership = node.get_membership()?;
     let Connection { mut receiver, mut sender } =
         timeout(compute_timeout(exchange), membership.connect_peer(exchange.address())).await??;
+    exchange.set_write_receipts(receiver.capabilities().contains(Capabilities::WRITE_RECEIPTS));
     loop {
         if let Some(request) = exchange.poll_request(read_clock()) {
             let request_id = sender.allocate_request_id();

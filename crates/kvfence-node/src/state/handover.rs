@@ -3,6 +3,7 @@
 //!
 //! The sender queues each copy of which it is not the first target, and announces the queue. The target asks for an
 //! offer, reserves the blocks that it accepts, reads them with a get of the lowest priority, and returns a receipt.
+//! A copy with a record is offered until the target has written it, or has refused it for capacity.
 //! Each connection to another node is an [`Exchange`], which [`Handover::poll`] starts.
 
 mod drain;
@@ -10,6 +11,7 @@ mod exchange;
 mod fetch;
 mod limit_waits;
 mod outcome;
+mod queue;
 mod receiver;
 mod router;
 mod sender;
@@ -73,6 +75,8 @@ pub struct Progress {
     pub required_disk_count: u64,
     /// The blocks that other nodes have announced or offered.
     pub incoming_count: u64,
+    /// Whether another node has offered a block from a drive.
+    pub has_disk_offer: bool,
     /// Whether the node takes no blocks, and has handed over all that it has.
     pub is_drained: bool,
 }
@@ -132,7 +136,8 @@ impl Handover {
         let Some(router) = router else { return };
         // The scan sees these copies too.
         self.store.take_unscanned(view.targets_version());
-        let plan = router.scan_store(&self.store);
+        let previous = self.state.lock().sender.get_router();
+        let plan = router.scan_store(&self.store, &previous);
         let _previous_queues = {
             let State { sender, timers, .. } = &mut *self.state.lock();
             sender.handle_scan(router, plan, timers)
@@ -201,13 +206,14 @@ impl Handover {
             required_count: state.sender.get_required_counts().in_memory,
             required_disk_count: state.sender.get_required_counts().on_disk,
             incoming_count: state.receiver.count_pending_blocks(),
+            has_disk_offer: state.receiver.has_disk_offer(),
             is_drained: is_standby == [true; 2] && is_current,
         }
     }
 
-    /// Returns the number of copies that their target has declined. It scans the store.
-    pub fn count_declined_blocks(&self) -> usize {
-        self.store.select_copies(|_, receipt| receipt.filter(|receipt| !receipt.is_redundant)).len()
+    /// Returns the number of blocks that a drain would lose if it ended at `now`. It scans the memory.
+    pub fn count_lost_blocks(&self, now: Timestamp) -> u64 {
+        self.store.count_unconfirmed_blocks(now)
     }
 
     /// Answers `MoveRequest::Announce`. The caller checks the lease.
@@ -220,7 +226,7 @@ impl Handover {
     pub fn handle_list(&self, receiver: Epoch, receipt: Option<Receipt>, now: Timestamp) -> Offer {
         let State { sender, timers, .. } = &mut *self.state.lock();
         if let Some(receipt) = receipt {
-            sender.handle_receipt(&self.store, receiver, receipt, &self.counters);
+            sender.handle_receipt((&self.store, &self.counters), (receiver, receipt), timers, now);
         }
         sender.create_offer(&self.store, receiver, timers, now)
     }
@@ -237,8 +243,9 @@ impl Handover {
         self.counters.failed_exchanges.inc_by(receiver.handle_pull_end(sender, outcome, timers, now).into());
     }
 
-    fn handle_offer(&self, sender: Epoch, block_count: u64) {
-        self.state.lock().receiver.handle_offer(sender, block_count);
+    /// See [`Receiver::handle_offer`].
+    fn handle_offer(&self, sender: Epoch, offer: &Offer) -> bool {
+        self.state.lock().receiver.handle_offer(sender, offer)
     }
 
     fn handle_commit(&self, sender: Epoch) {

@@ -1,9 +1,11 @@
 //! Checks that a node's copies are where readers look for them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
 use kvfence_core::location::{Placement, list_candidates};
 use kvfence_core::message::Purpose;
 use kvfence_core::rendezvous::Ranking;
@@ -21,21 +23,24 @@ pub(super) struct CopyCheck {
     /// The epoch and the store's serial number at the last check.
     checked_state: Option<(Epoch, u64)>,
     checked_placements: HashSet<Placement>,
+    /// The imported copies of which the node is no candidate, each with the true time at which it was gone.
+    moving_imports: HashMap<BlockKey, Option<Duration>>,
 }
 
 impl CopyCheck {
     pub(super) fn set_ring(&mut self, ring: Arc<Ring>) {
-        *self = Self { ring, ..Self::default() };
+        *self = Self { ring, moving_imports: std::mem::take(&mut self.moving_imports), ..Self::default() };
     }
 }
 
 impl Node {
-    /// Checks that the node is a candidate of each of its copies. A large world is checked only once for each ring,
-    /// because the check reads all copies.
+    /// Checks that the node is a candidate of each of its copies, except the imported ones that it has yet to move. A large
+    /// world is checked only once for each ring, because the check reads all copies.
     pub fn check_copies(&mut self, context: &mut Context) {
         let Some(store) = self.state.get_store() else { return };
         let serial = if context.settings.memory <= SHARED_MEMORY { store.get_copy_serial() } else { 0 };
-        let CopyCheck { ring, ranking, checked_state, checked_placements } = &mut self.copy_check;
+        let CopyCheck { ring, ranking, checked_state, checked_placements, moving_imports } =
+            &mut self.copy_check;
         if *checked_state == Some((store.epoch(), serial)) || self.state.get_move_progress().is_scan_pending {
             return;
         }
@@ -44,12 +49,23 @@ impl Node {
         let Some(index) = ring.members.iter().position(|member| member.epoch == store.epoch()) else {
             return;
         };
-        store.visit_copies(|_, _, placement| {
-            let is_misplaced = checked_placements.insert(placement)
+        moving_imports.values_mut().for_each(|gone_at| _ = gone_at.get_or_insert(context.network.now));
+        store.visit_copies(|_, key, placement, is_imported| {
+            let is_misplaced = (is_imported || checked_placements.insert(placement))
                 && !list_candidates(ranking.get_or_insert_with(|| Ranking::new(ring)), placement)
                     .contains(&index);
-            context.checker.report_if(is_misplaced, Violation::MisplacedCopy);
+            if is_misplaced && is_imported {
+                moving_imports.insert(*key, None);
+                *checked_state = None;
+            }
+            context.checker.report_if(is_misplaced && !is_imported, Violation::MisplacedCopy);
         });
+    }
+
+    /// Whether the node had an imported copy during the call of `miss`, and was no candidate of it.
+    pub fn was_moving_import(&self, miss: &Miss) -> bool {
+        let gone_at = self.copy_check.moving_imports.get(&miss.key);
+        gone_at.is_some_and(|gone_at| gone_at.is_none_or(|time| time >= miss.started_at))
     }
 
     /// Whether the node keeps a copy from before the call of `miss` under the store's ring.

@@ -41,7 +41,8 @@ impl Node {
 
     pub(super) fn poll_moves(&mut self, context: &mut Context) {
         let Some(handover) = self.state.get_handover() else { return };
-        for exchange in handover.poll(context.network.read_clock(self.host)) {
+        for mut exchange in handover.poll(context.network.read_clock(self.host)) {
+            exchange.set_write_receipts(true);
             let socket = context.network.connect_nodes(self.host, parse_address(exchange.address()));
             self.exchanges.insert(socket, RunningExchange { exchange, batch: None });
         }

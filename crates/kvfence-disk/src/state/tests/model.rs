@@ -26,6 +26,7 @@ struct Model {
     fixture: Fixture,
     rng: StdRng,
     fault_rate: f64,
+    has_confirmations: bool,
     sectors: Vec<Vec<Sector>>,
     /// The only commit that each name may hit, by tenant and key.
     blocks: BTreeMap<(usize, u64), Block>,
@@ -71,6 +72,7 @@ impl Model {
                 .collect(),
             fixture: Fixture::new(config),
             fault_rate: *[0.0, 0.02, 0.5].choose(&mut rng).unwrap(),
+            has_confirmations: false,
             rng,
             blocks: BTreeMap::new(),
             secret_commits: vec![CommitId(0)],
@@ -146,6 +148,9 @@ impl Model {
             }
             _ => self.run_maintenance(),
         }
+        if self.has_confirmations {
+            self.confirm_block();
+        }
         let (state, config) = (&self.fixture.state, self.fixture.state.get_config());
         assert!(
             state.count_index_bytes() <= config.index_bytes
@@ -157,6 +162,23 @@ impl Model {
             state.counters.written_bytes + state.counters.copied_bytes
                 <= config.write_burst_bytes + allowed_bytes as u64
         );
+    }
+
+    /// Changes a random entry's confirmation, and checks the count of the sole copies.
+    fn confirm_block(&mut self) {
+        let state = &mut self.fixture.state;
+        let ids = state.list_blocks(0..state.count_slots()).map(|block| block.id);
+        if let Some(id) = ids.choose(&mut self.rng).filter(|_| self.rng.random_bool(0.1)) {
+            let confirmations = [Confirmation::None, Confirmation::Held, Confirmation::Written];
+            state.set_confirmation(id, *confirmations.choose(&mut self.rng).unwrap());
+        }
+        let (state, limits) = (&self.fixture.state, self.get_limits(""));
+        let sole_copies = state.list_blocks(0..state.count_slots()).filter(|block| {
+            block.is_evicted
+                && block.confirmation == Confirmation::None
+                && !limits.is_expired(block.info.age_origin)
+        });
+        assert_eq!(state.count_sole_copies(|_| limits), sole_copies.count() as u64);
     }
 
     fn offer_block(&mut self, id: (usize, u64), mut block: Block) {
@@ -370,4 +392,13 @@ fn random_calls_and_faults_match_the_model() {
         totals.iter().all(|&total| total >= 2 * seed_count),
         "the test rarely reaches a mechanism: {totals:?}"
     );
+}
+
+#[test]
+fn random_confirmations_match_the_model() {
+    for seed in 0..20 {
+        let mut model = Model { has_confirmations: true, ..Model::new(seed) };
+        (0..5000).for_each(|_| model.run_step());
+        model.check_quiescence(1);
+    }
 }

@@ -15,7 +15,8 @@ use super::outcome::Outcome;
 
 /// The time for the connection, and for each reply without payload.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this time, a pull lets the next sender have its turn at the end of an offer.
+/// After this time, a pull lets the next sender have its turn at the end of an offer. An offer from a drive that takes this
+/// long by itself ends early, so that the sender's other drives get their turn too.
 const PULL_DURATION: Duration = Duration::from_millis(500);
 
 enum State {
@@ -34,6 +35,7 @@ pub struct Exchange {
     handover: Arc<Handover>,
     peer: Member,
     is_pull: bool,
+    has_write_receipts: bool,
     state: State,
     started_at: Timestamp,
     deadline: Timestamp,
@@ -58,7 +60,13 @@ impl Exchange {
 
     fn new(handover: Arc<Handover>, peer: Member, request: MoveRequest, now: Timestamp) -> Self {
         let (is_pull, state) = (matches!(request, MoveRequest::List { .. }), State::Starting(request));
-        Self { handover, peer, is_pull, state, started_at: now, deadline: now + REPLY_TIMEOUT }
+        let deadline = now + REPLY_TIMEOUT;
+        Self { handover, peer, is_pull, has_write_receipts: false, state, started_at: now, deadline }
+    }
+
+    /// Says whether the connection has the capability `WRITE_RECEIPTS`. Call it before the first request.
+    pub fn set_write_receipts(&mut self, has_write_receipts: bool) {
+        self.has_write_receipts = has_write_receipts;
     }
 
     /// The other node's address.
@@ -81,6 +89,9 @@ impl Exchange {
         let request = match &mut self.state {
             State::Starting(request) => request.clone(),
             State::Fetching(fetch) if !fetch.is_request_outstanding() => {
+                if self.has_write_receipts {
+                    fetch.end_disk_offer_after(PULL_DURATION, now);
+                }
                 match fetch.start_request(&self.handover, now) {
                     Ok(Some(request)) => {
                         self.deadline = now + GET_TIMEOUT + REPLY_TIMEOUT;
@@ -88,12 +99,16 @@ impl Exchange {
                     }
                     Ok(None) if now < self.started_at + PULL_DURATION => {
                         let (sender, receiver) = (self.peer.epoch, self.handover.store.epoch());
-                        MoveRequest::List { sender, receiver, receipt: Some(fetch.take_receipt()) }
+                        MoveRequest::List {
+                            sender,
+                            receiver,
+                            receipt: Some(fetch.take_receipt(self.has_write_receipts)),
+                        }
                     }
                     result => {
-                        self.state = State::Finished(
-                            result.err().unwrap_or_else(|| Outcome::Yielded(fetch.take_receipt())),
-                        );
+                        self.state = State::Finished(result.err().unwrap_or_else(|| {
+                            Outcome::Yielded(fetch.take_receipt(self.has_write_receipts))
+                        }));
                         return None;
                     }
                 }
@@ -113,10 +128,12 @@ impl Exchange {
             (State::Waiting(_), Reply::Rejected(Rejection::Expired)) => Outcome::Postponed,
             (State::Waiting(_), Reply::Announced) if !self.is_pull => Outcome::Complete,
             (&mut State::Waiting(listed_at), Reply::Offer(offer)) if self.is_pull => {
-                self.handover.handle_offer(self.peer.epoch, offer.pending_count);
+                let has_progress = self.handover.handle_offer(self.peer.epoch, &offer);
                 if offer.pending_count == 0 {
                     Outcome::Complete
-                } else if offer.member_revision > self.handover.store.get_ring_view().member_revision() {
+                } else if !has_progress
+                    || offer.member_revision > self.handover.store.get_ring_view().member_revision()
+                {
                     Outcome::Postponed
                 } else {
                     self.state = State::Fetching(Fetch::new(self.peer.epoch, offer, listed_at));

@@ -15,7 +15,7 @@ use kvfence_core::time::Timestamp;
 
 use super::Handover;
 use super::outcome::Outcome;
-use crate::state::store::{NotReserved, Reservation};
+use crate::state::store::{MovedRecord, NotReserved, Reservation};
 
 /// A get has this many blocks, within the two limits below. Their time on the link bounds the delay that a pull
 /// causes for clients' requests to the receiver.
@@ -24,6 +24,9 @@ const MIN_GET_BYTES: usize = 256 << 10;
 const MAX_GET_BYTES: usize = 32 << 20;
 /// The sender drops the blocks of a get that it has not begun within this time.
 pub(super) const GET_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The decision on a block that the sender could not read, or had no time for.
+const UNREAD: Decision = Decision::Later { is_disk_out_of_use: false };
 
 /// A block of the outstanding get.
 struct RequestedBlock {
@@ -76,6 +79,16 @@ impl Fetch {
 
     pub(super) fn is_request_outstanding(&self) -> bool {
         !self.requested.is_empty() || self.is_probe_outstanding
+    }
+
+    /// Leaves the remaining blocks from a drive to a later offer, if this one has lasted for `duration` and had a get.
+    pub(super) fn end_disk_offer_after(&mut self, duration: Duration, now: Timestamp) {
+        if now >= self.listed_at + duration
+            && !self.decisions.is_empty()
+            && self.offer.blocks.iter().any(|block| block.is_on_disk)
+        {
+            self.decisions.resize(self.offer.blocks.len(), UNREAD);
+        }
     }
 
     /// Returns the next probe or get, or `None` if all blocks are decided.
@@ -139,6 +152,10 @@ impl Fetch {
             self.decisions.push(match result {
                 Some(Err(NotReserved::AlreadyPresent)) => self.create_held_decision(handover, block, now),
                 Some(Err(NotReserved::NotTarget)) => Decision::NotTarget,
+                Some(Err(NotReserved::LimitReached(_))) => UNREAD,
+                Some(Err(NotReserved::Refused(refusal))) => {
+                    self.decide_on_refusal(handover, block, refusal, now)
+                }
                 None => Decision::Purged,
                 _ => Decision::Declined,
             });
@@ -182,6 +199,7 @@ impl Fetch {
             match reply {
                 Reply::Block { .. } => self.requested.push_front(block),
                 Reply::Unread { cause: UnreadCause::Overloaded, .. } => self.is_incomplete = true,
+                Reply::Unread { .. } => self.decisions[block.offer_index] = UNREAD,
                 _ => {}
             }
             if !matches!(reply, Reply::Block { .. }) {
@@ -294,20 +312,55 @@ impl Fetch {
         {
             return Err(Outcome::Failed);
         }
-        if !matches!(outcome, CommitOutcome::Refused(_)) {
-            self.decisions[offer_index] = self.create_held_decision(handover, block, now);
-        }
+        self.decisions[offer_index] = match outcome {
+            CommitOutcome::Refused(refusal) => self.decide_on_refusal(handover, block, refusal, now),
+            _ => self.create_held_decision(handover, block, now),
+        };
         Ok(())
     }
 
-    fn create_held_decision(&self, handover: &Handover, block: &OfferedBlock, now: Timestamp) -> Decision {
-        let offered_age = block.metadata.age.saturating_add(now.duration_since(self.listed_at));
-        let age = handover.store.find_age(&block.namespace, &block.key, now);
-        Decision::Held { higher_age: age.filter(|&age| age > offered_age) }
+    /// Memory's refusal is final only if no drive will take the block either.
+    fn decide_on_refusal(
+        &self,
+        handover: &Handover,
+        block: &OfferedBlock,
+        refusal: Refusal,
+        now: Timestamp,
+    ) -> Decision {
+        if block.is_replica || !matches!(refusal, Refusal::OutOfMemory | Refusal::QuotaExceeded) {
+            return Decision::Declined;
+        }
+        match handover.store.request_moved_record(block, now) {
+            (MovedRecord::Refused, _) => Decision::Declined,
+            (record, _) => Decision::Later { is_disk_out_of_use: record == MovedRecord::OutOfUse },
+        }
     }
 
-    pub(super) fn take_receipt(&mut self) -> Receipt {
-        Receipt { offer_id: self.offer.id, decisions: std::mem::take(&mut self.decisions) }
+    /// Decides on a block that the store has just committed or confirmed. It may have been evicted since.
+    fn create_held_decision(&self, handover: &Handover, block: &OfferedBlock, now: Timestamp) -> Decision {
+        let offered_age = block.metadata.age.saturating_add(now.duration_since(self.listed_at));
+        let higher_age =
+            handover.store.find_age(&block.namespace, &block.key, now).filter(|&age| age > offered_age);
+        if block.is_replica {
+            return Decision::Held { higher_age };
+        }
+        let (record, has_copy) = handover.store.request_moved_record(block, now);
+        let is_disk_out_of_use = record == MovedRecord::OutOfUse;
+        match record {
+            MovedRecord::Written => Decision::Written { higher_age },
+            MovedRecord::Refused if has_copy => Decision::Held { higher_age },
+            MovedRecord::Refused => Decision::Declined,
+            _ if has_copy => Decision::Unwritten { higher_age, is_disk_out_of_use },
+            _ => Decision::Later { is_disk_out_of_use },
+        }
+    }
+
+    pub(super) fn take_receipt(&mut self, has_write_receipts: bool) -> Receipt {
+        let mut decisions = std::mem::take(&mut self.decisions);
+        if !has_write_receipts {
+            decisions.iter_mut().for_each(|decision| *decision = decision.ignore_record());
+        }
+        Receipt { offer_id: self.offer.id, decisions }
     }
 }
 

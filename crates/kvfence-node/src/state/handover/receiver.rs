@@ -3,14 +3,14 @@
 use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
-use kvfence_core::message::moves::Receipt;
+use kvfence_core::message::moves::{Offer, Receipt};
 use kvfence_core::message::{CommitId, Rejection};
 use kvfence_core::ring::{Epoch, Member, MemberState};
 use kvfence_core::time::Timestamp;
 
 use super::POLL_INTERVAL;
 use super::outcome::Outcome;
-use super::timers::{Timer, TimerTable};
+use super::timers::{Backoff, Timer, TimerTable};
 use crate::state::store::RingView;
 
 /// Each pull has one get outstanding. Two keep the link busy, and bound the queue before this node's ingress.
@@ -19,8 +19,6 @@ pub(crate) const MAX_RUNNING_PULLS: usize = 2;
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 /// After this many failed pulls in a row, the source's announcements are rejected, so that it tries the next target.
 const MAX_FAILURE_COUNT: u32 = 3;
-/// A pause doubles this often while pulls move no block.
-const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// A leaving member is asked for blocks at this interval, in case it cannot connect to this node.
 const DRAIN_PULL_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -34,7 +32,7 @@ struct Source {
     is_running: bool,
     /// Whether the member has announced blocks since the running pull began.
     is_announced: bool,
-    backoff_exponent: u32,
+    backoff: Backoff,
     /// The pulls that have failed since the last offer.
     failure_count: u32,
     /// The member's commits that have arrived with a wrong checksum.
@@ -49,16 +47,10 @@ impl Source {
             receipt: None,
             is_running: false,
             is_announced: false,
-            backoff_exponent: 0,
+            backoff: Backoff::default(),
             failure_count: 0,
             damaged_commits: HashSet::new(),
         }
-    }
-
-    fn compute_next_delay(&mut self, first_delay: Duration) -> Duration {
-        let delay = first_delay * (1 << self.backoff_exponent);
-        self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
-        delay
     }
 }
 
@@ -67,6 +59,7 @@ pub(super) struct Receiver {
     /// The sources take turns in this order.
     sources: VecDeque<Source>,
     running_count: usize,
+    has_disk_offer: bool,
 }
 
 impl Receiver {
@@ -125,17 +118,23 @@ impl Receiver {
         pulls
     }
 
-    /// Records that `sender` has `block_count` blocks left, including those of its offer.
-    pub(super) fn handle_offer(&mut self, sender: Epoch, block_count: u64) {
-        if let Some(index) = self.find_index(sender) {
-            (self.sources[index].pending_count, self.sources[index].failure_count) = (block_count, 0);
-        }
+    /// Returns `false` if `sender` has only blocks that it cannot offer yet.
+    pub(super) fn handle_offer(&mut self, sender: Epoch, offer: &Offer) -> bool {
+        self.has_disk_offer |= offer.blocks.iter().any(|block| block.is_on_disk);
+        let Some(source) = self.find_index(sender).map(|index| &mut self.sources[index]) else { return true };
+        let has_progress = !offer.blocks.is_empty() || offer.pending_count < source.pending_count;
+        (source.pending_count, source.failure_count) = (offer.pending_count, 0);
+        has_progress
+    }
+
+    pub(super) fn has_disk_offer(&self) -> bool {
+        self.has_disk_offer
     }
 
     /// Records that a block of `sender` has arrived, so that a pull which is then postponed resumes soon.
     pub(super) fn handle_commit(&mut self, sender: Epoch) {
         if let Some(index) = self.find_index(sender) {
-            self.sources[index].backoff_exponent = 0;
+            self.sources[index].backoff = Backoff::default();
         }
     }
 
@@ -161,13 +160,13 @@ impl Receiver {
             Outcome::Complete => return false,
             Outcome::Failed if source.pending_count == 0 && source.failure_count == 0 => return false,
             Outcome::Yielded(receipt) => {
-                (source.receipt, source.backoff_exponent) = (Some(receipt), 0);
+                (source.receipt, source.backoff) = (Some(receipt), Backoff::default());
                 None
             }
-            Outcome::Postponed => Some(source.compute_next_delay(POLL_INTERVAL)),
+            Outcome::Postponed => Some(source.backoff.compute_next_delay(POLL_INTERVAL)),
             Outcome::Failed => {
                 source.failure_count = source.failure_count.saturating_add(1);
-                Some(source.compute_next_delay(FAILURE_DELAY))
+                Some(source.backoff.compute_next_delay(FAILURE_DELAY))
             }
         };
         delay.inspect(|&delay| timers.start(Timer::Pull(sender), now + delay));

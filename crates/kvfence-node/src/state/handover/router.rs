@@ -1,30 +1,13 @@
 //! Decides what happens to each copy under one ring. It runs outside the handover's lock.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use kvfence_core::location::Placement;
 use kvfence_core::ring::{Epoch, MemberState};
 
-use crate::state::store::{BlockHandle, BlockStore, CopyReceipt, RingView};
-
-/// A copy that waits for a receipt.
-#[derive(Clone, Copy)]
-pub(super) struct Entry {
-    pub(super) handle: BlockHandle,
-    /// Whether the handover is incomplete without that receipt.
-    pub(super) is_required: bool,
-    /// Whether the copy was only on a drive. It then waits for all copies in memory.
-    pub(super) is_on_disk: bool,
-    /// Whether the copy stays, and the receiver gets a replica.
-    pub(super) is_replica: bool,
-}
-
-impl Entry {
-    fn new(handle: BlockHandle) -> Self {
-        Self { handle, is_required: false, is_on_disk: false, is_replica: false }
-    }
-}
+use super::queue::{DiskQueueId, Entry, EntryKind, EntryQueue};
+use crate::state::store::{BlockHandle, BlockStore, CopyReceipt, DiskCopy, RingView};
 
 /// The required entries, and the copies that have no target at all.
 #[derive(Clone, Copy, Default)]
@@ -36,11 +19,11 @@ pub(super) struct RequiredCounts {
 
 impl RequiredCounts {
     pub(super) fn add(&mut self, entry: Entry) {
-        *self.select_count(entry) += u64::from(entry.is_required);
+        *self.select_count(entry) += u64::from(entry.is_required());
     }
 
     pub(super) fn remove(&mut self, entry: Entry) {
-        *self.select_count(entry) -= u64::from(entry.is_required);
+        *self.select_count(entry) -= u64::from(entry.is_required());
     }
 
     pub(super) fn is_empty(self) -> bool {
@@ -48,20 +31,7 @@ impl RequiredCounts {
     }
 
     fn select_count(&mut self, entry: Entry) -> &mut u64 {
-        if entry.is_on_disk { &mut self.on_disk } else { &mut self.in_memory }
-    }
-}
-
-/// One receiver's entries, in the order of their offers.
-#[derive(Default)]
-pub(super) struct EntryQueue {
-    pub(super) in_memory: VecDeque<Entry>,
-    pub(super) on_disk: VecDeque<Entry>,
-}
-
-impl EntryQueue {
-    pub(super) fn select_part(&mut self, is_on_disk: bool) -> &mut VecDeque<Entry> {
-        if is_on_disk { &mut self.on_disk } else { &mut self.in_memory }
+        if entry.disk_queue.is_some() { &mut self.on_disk } else { &mut self.in_memory }
     }
 }
 
@@ -85,7 +55,7 @@ enum Role {
     /// The node is a candidate, but no target. It stops being one when it leaves, or when a joiner becomes active.
     Displaced { receiver: Option<usize> },
     /// No reader asks the node.
-    Excluded,
+    Excluded { receiver: Option<usize> },
 }
 
 /// The default value has no ring.
@@ -110,11 +80,11 @@ impl Router {
     }
 
     /// Plans all copies, and removes those that the ring excludes. The blocks of a run stay together, at the rank of
-    /// the most valuable one.
-    pub(super) fn scan_store(&self, store: &BlockStore) -> Plan {
+    /// the most valuable one. The records' confirmations are from the time of `previous`.
+    pub(super) fn scan_store(&self, store: &BlockStore, previous: &Self) -> Plan {
         store.run_scan(|| {
             let mut plan = self.scan_memory(store);
-            self.scan_disk(store, &mut plan);
+            self.scan_disk(store, previous, &mut plan);
             plan
         })
     }
@@ -129,39 +99,82 @@ impl Router {
             } else if receipt.is_some() {
                 store.set_receipt(handle, None);
             }
-            (!matches!(role, Role::Holder)).then_some((handle, role))
+            (!matches!(role, Role::Holder)).then_some((handle, role, ()))
         });
         group_by_run(&mut copies);
-        for (handle, role) in copies {
-            // A joiner is ready only with its blocks, although readers would find these without it.
-            let is_for_joiner =
-                matches!(role, Role::Substitute { first_target } if self.is_in_transit(first_target));
-            plan.add_copy(store, Entry { is_required: is_for_joiner, ..Entry::new(handle) }, role);
+        for (handle, role, ()) in copies {
+            let kind = match role {
+                Role::Substitute { first_target } if self.is_in_transit(first_target) => EntryKind::ForJoiner,
+                _ => EntryKind::Substitute,
+            };
+            self.add_copy(&mut plan, store, Entry::new(handle, kind, None), role);
         }
         plan
     }
 
-    /// A joiner does not wait for a substitute's disk, because a full share would take hours of its write budget.
-    fn scan_disk(&self, store: &BlockStore, plan: &mut Plan) {
-        let mut roles = HashMap::new();
-        let mut copies = store.select_disk_copies(|handle| {
-            let role = *roles.entry(handle.placement).or_insert_with(|| self.find_role(handle.placement));
-            (!matches!(role, Role::Holder)).then_some((handle, role))
+    fn scan_disk(&self, store: &BlockStore, previous: &Self, plan: &mut Plan) {
+        let (mut roles, mut confirmations) = (HashMap::new(), HashMap::new());
+        let mut copies = store.select_disk_copies(|copy @ DiskCopy { handle, drive_index, .. }| {
+            let placement = handle.placement;
+            let role = *roles.entry(placement).or_insert_with(|| self.find_role(placement));
+            let is_valid =
+                || previous.create_receipt(placement).is_some_and(|receipt| self.is_valid(receipt, role));
+            if copy.is_confirmed && !*confirmations.entry(placement).or_insert_with(is_valid) {
+                store.clear_confirmation(handle);
+            }
+            (copy.is_evicted && !matches!(role, Role::Holder)).then_some((handle, role, drive_index))
         });
         group_by_run(&mut copies);
-        copies.sort_by_key(|(_, role)| matches!(role, Role::Substitute { .. }));
-        for (handle, role) in copies {
-            plan.add_copy(store, Entry { is_on_disk: true, ..Entry::new(handle) }, role);
+        copies.sort_by_key(|(_, role, _)| matches!(role, Role::Substitute { .. }));
+        for (handle, role, drive_index) in copies {
+            let entry = Entry::new(handle, EntryKind::Substitute, Some(DiskQueueId::new(drive_index)));
+            self.add_copy(plan, store, entry, role);
         }
+    }
+
+    /// Returns the receipt that a record's confirmation under this router stands for.
+    fn create_receipt(&self, placement: Placement) -> Option<CopyReceipt> {
+        let first_target = &self.view.members()[*self.view.list_targets(placement).first()?];
+        let (receiver, targets_version) = (first_target.epoch.incarnation, self.view.targets_version());
+        Some(CopyReceipt { receiver, targets_version, is_redundant: true })
     }
 
     /// Plans copies that were accepted after the scan began, and so have no receipt.
     pub(super) fn route_copies(&self, store: &BlockStore, handles: &[BlockHandle]) -> Plan {
         let mut plan = Plan::default();
         for &handle in handles {
-            plan.add_copy(store, Entry::new(handle), self.find_role(handle.placement));
+            let entry = Entry::new(handle, EntryKind::Substitute, None);
+            self.add_copy(&mut plan, store, entry, self.find_role(handle.placement));
         }
         plan
+    }
+
+    /// `entry` has the kind that it keeps as a substitute's. An imported copy was absent from the handover that has
+    /// excluded it.
+    fn add_copy(&self, plan: &mut Plan, store: &BlockStore, entry: Entry, role: Role) {
+        let (kind, receiver) = match role {
+            Role::Holder => return,
+            Role::Substitute { first_target } => (entry.kind, Some(first_target)),
+            Role::Displaced { receiver } => (EntryKind::Displaced, receiver),
+            Role::Excluded { .. } if !store.is_imported(entry.handle) => {
+                return store.remove_excluded_copy(entry.handle);
+            }
+            Role::Excluded { receiver } if self.view.is_leaving(store.epoch()) => {
+                (EntryKind::Displaced, receiver)
+            }
+            Role::Excluded { receiver } => (EntryKind::Imported, receiver),
+        };
+        plan.has_displaced_copies |= !matches!(role, Role::Substitute { .. });
+        plan.add_entry(Entry { kind, ..entry }, receiver);
+    }
+
+    /// Returns the target that a drain tries if no drive of `receiver` is in use. The first one follows the last.
+    pub(super) fn find_next_receiver(&self, placement: Placement, receiver: Epoch) -> Option<usize> {
+        let get_epoch = |index: usize| self.view.members()[index].epoch;
+        let mut targets = self.view.list_targets(placement);
+        let position = targets.iter().position(|&index| get_epoch(index) == receiver)?;
+        targets.rotate_left(position);
+        targets.into_iter().skip(1).find(|&index| !self.failed_epochs.contains(&get_epoch(index)))
     }
 
     /// Plans a replica on the last target for each copy of which the node is the first one.
@@ -171,8 +184,7 @@ impl Router {
             if let [first_target, .., last_target] = self.view.list_targets(handle.placement)[..]
                 && Some(first_target) == self.view.own_index()
             {
-                let queue = plan.queues.entry(last_target).or_default();
-                queue.in_memory.push_back(Entry { is_replica: true, ..Entry::new(handle) });
+                plan.add_entry(Entry::new(handle, EntryKind::Replica, None), Some(last_target));
             }
         }
         plan
@@ -184,7 +196,9 @@ impl Router {
         match targets.iter().position(|&index| index == own_index) {
             Some(0) => Role::Holder,
             Some(_) => Role::Substitute { first_target: targets[0] },
-            None if self.view.excludes_copy(placement) => Role::Excluded,
+            None if self.view.excludes_copy(placement) => {
+                Role::Excluded { receiver: self.choose_receiver(&targets) }
+            }
             None => Role::Displaced { receiver: self.choose_receiver(&targets) },
         }
     }
@@ -200,6 +214,15 @@ impl Router {
         targets.iter().find(|&&index| !is_skipped(index)).or(targets.first()).copied()
     }
 
+    /// Whether a member is in `Transit` that was not under `earlier`.
+    pub(super) fn has_new_joiner(&self, earlier: &Self) -> bool {
+        let get_earlier_state = |epoch| earlier.view.find_member(epoch).map(|member| member.state);
+        self.view.member_revision() != earlier.view.member_revision()
+            && self.view.members().iter().any(|member| {
+                member.state == MemberState::Transit && get_earlier_state(member.epoch) != Some(member.state)
+            })
+    }
+
     fn is_in_transit(&self, index: usize) -> bool {
         self.view.members()[index].state == MemberState::Transit
     }
@@ -212,35 +235,25 @@ impl Router {
                 receipt.receiver == self.view.members()[first_target].epoch.incarnation
             }
             Role::Displaced { .. } => receipt.targets_version == self.view.targets_version(),
-            Role::Holder | Role::Excluded => false,
+            Role::Holder | Role::Excluded { .. } => false,
         }
     }
 }
 
 /// Moves the blocks of each run to the rank of its first one.
-fn group_by_run(copies: &mut [(BlockHandle, Role)]) {
+fn group_by_run<T>(copies: &mut [(BlockHandle, Role, T)]) {
     let mut run_ranks = HashMap::new();
-    for (rank, (handle, _)) in copies.iter().enumerate() {
+    for (rank, (handle, ..)) in copies.iter().enumerate() {
         run_ranks.entry(handle.placement).or_insert(rank);
     }
-    copies.sort_by_cached_key(|(handle, _)| run_ranks[&handle.placement]);
+    copies.sort_by_cached_key(|(handle, ..)| run_ranks[&handle.placement]);
 }
 
 impl Plan {
-    /// A displaced copy is always required.
-    fn add_copy(&mut self, store: &BlockStore, mut entry: Entry, role: Role) {
-        let receiver = match role {
-            Role::Holder => return,
-            Role::Excluded => return store.remove_excluded_copy(entry.handle),
-            Role::Substitute { first_target } => Some(first_target),
-            Role::Displaced { receiver } => {
-                (self.has_displaced_copies, entry.is_required) = (true, true);
-                receiver
-            }
-        };
+    pub(super) fn add_entry(&mut self, entry: Entry, receiver: Option<usize>) {
         self.required.add(entry);
         if let Some(receiver) = receiver {
-            self.queues.entry(receiver).or_default().select_part(entry.is_on_disk).push_back(entry);
+            self.queues.entry(receiver).or_default().select_part(entry.disk_queue).push_back(entry);
         }
     }
 }

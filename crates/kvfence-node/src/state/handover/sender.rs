@@ -1,15 +1,17 @@
 //! The sender's side: one queue for each target, its offers and their receipts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::message::moves::{Decision, Offer, OfferedBlock, Receipt};
 use kvfence_core::ring::{Epoch, Member, MemberState};
 use kvfence_core::time::Timestamp;
+use kvfence_disk::state::Confirmation;
 
 use super::MoveCounters;
-use super::router::{Entry, EntryQueue, Plan, RequiredCounts, Router};
+use super::queue::{DiskQueueId, Entry, EntryKind, EntryQueue};
+use super::router::{Plan, RequiredCounts, Router};
 use super::timers::{Timer, TimerTable};
 use crate::state::store::{BlockStore, CopyReceipt, RingView};
 
@@ -39,6 +41,7 @@ pub const DISK_HANDOVER_TIMEOUT: Duration = Duration::from_secs(3600);
 struct OpenOffer {
     id: u64,
     entries: Vec<Entry>,
+    disk_queue: Option<DiskQueueId>,
     created_at: Timestamp,
 }
 
@@ -56,9 +59,23 @@ impl Destination {
     }
 
     fn count_pending_blocks(&self) -> u64 {
-        (self.queue.in_memory.len()
-            + self.queue.on_disk.len()
-            + self.offer.as_ref().map_or(0, |offer| offer.entries.len())) as u64
+        (self.queue.count_entries() + self.offer.as_ref().map_or(0, |offer| offer.entries.len())) as u64
+    }
+
+    /// Ends the open offer, and charges its queue for the time.
+    fn close_offer(&mut self, now: Timestamp) -> Option<OpenOffer> {
+        let offer = self.offer.take()?;
+        offer.disk_queue.inspect(|&id| self.queue.add_used_time(id, now.duration_since(offer.created_at)));
+        Some(offer)
+    }
+
+    /// Makes `entries` the next ones of their queues. Those that wait for the receiver's drives go last, in the order of
+    /// its writes.
+    fn requeue_entries(&mut self, entries: Vec<Entry>) {
+        let is_received = |entry: &Entry| entry.disk_queue.is_some_and(|id| id.is_received);
+        let (received, others): (Vec<_>, Vec<_>) = entries.into_iter().partition(is_received);
+        received.into_iter().for_each(|entry| self.queue.select_part(entry.disk_queue).push_back(entry));
+        others.into_iter().rev().for_each(|entry| self.queue.select_part(entry.disk_queue).push_front(entry));
     }
 
     fn has_failed(&self) -> bool {
@@ -73,8 +90,8 @@ pub(super) struct Sender {
     destinations: BTreeMap<Epoch, Destination>,
     /// The copies that keep the handover under `router` from completing.
     required: RequiredCounts,
-    /// When the handover stops waiting for copies on a drive; `None` while it waits for none.
-    disk_deadline: Option<Timestamp>,
+    /// The routers under which only copies on a drive are required, each with the end of that wait. Each has a further joiner.
+    disk_deadlines: VecDeque<(Arc<Router>, Timestamp)>,
     /// Whether any change of a member needs a scan, even if the targets stay the same.
     depends_on_members: bool,
     /// The last router under which the handover has completed.
@@ -169,7 +186,7 @@ impl Sender {
         self.required.in_memory += plan.required.in_memory;
         self.required.on_disk += plan.required.on_disk;
         self.depends_on_members |= plan.has_displaced_copies;
-        for (index, mut queue) in plan.queues {
+        for (index, queue) in plan.queues {
             let member = &self.router.view().members()[index];
             let destination =
                 self.destinations.entry(member.epoch).or_insert_with(|| Destination::new(member.clone(), 0));
@@ -177,8 +194,7 @@ impl Sender {
                 destination.queue = queue;
                 epochs.push(member.epoch);
             } else {
-                destination.queue.in_memory.append(&mut queue.in_memory);
-                destination.queue.on_disk.append(&mut queue.on_disk);
+                destination.queue.append(queue);
             }
         }
         epochs
@@ -187,16 +203,19 @@ impl Sender {
     /// Completes the handover under the current router, unless a copy needs a receipt. The caller has passed all copies
     /// to [`Self::handle_copies`], and no open reservation can become a displaced copy.
     pub(super) fn try_complete(&mut self, now: Timestamp) {
-        // A drain has its own timeout.
-        let is_draining = self.router.view().get_own_state() == Some(MemberState::Standby);
-        self.disk_deadline =
-            (self.required.on_disk > 0).then(|| self.disk_deadline.unwrap_or(now + DISK_HANDOVER_TIMEOUT));
-        let is_disk_done = self.disk_deadline.is_none_or(|deadline| now >= deadline && !is_draining);
         if self.required.in_memory == 0 && self.router.view().own_index().is_some() {
             self.memory_completed_router = self.router.clone();
-            if is_disk_done {
+            if self.required.on_disk == 0 {
                 self.completed_router = self.router.clone();
+                self.disk_deadlines.clear();
+            } else if self.disk_deadlines.back().is_none_or(|(last, _)| self.router.has_new_joiner(last)) {
+                self.disk_deadlines.push_back((self.router.clone(), now + DISK_HANDOVER_TIMEOUT));
             }
+        }
+        // A drain has its own timeout.
+        let is_draining = self.router.view().get_own_state() == Some(MemberState::Standby);
+        if self.disk_deadlines.front().is_some_and(|&(_, deadline)| now >= deadline && !is_draining) {
+            (self.completed_router, _) = self.disk_deadlines.pop_front().expect("the queue has a deadline");
         }
     }
 
@@ -251,45 +270,86 @@ impl Sender {
     /// Ends the open offer that `receipt` names, if there is one.
     pub(super) fn handle_receipt(
         &mut self,
-        store: &BlockStore,
-        receiver: Epoch,
-        receipt: Receipt,
-        counters: &MoveCounters,
+        (store, counters): (&BlockStore, &MoveCounters),
+        (receiver, receipt): (Epoch, Receipt),
+        timers: &mut TimerTable,
+        now: Timestamp,
     ) {
-        let Some(destination) = self.destinations.get_mut(&receiver) else { return };
-        let is_answered = |offer: &mut OpenOffer| {
+        let is_answered = |offer: &OpenOffer| {
             offer.id == receipt.offer_id && offer.entries.len() == receipt.decisions.len()
         };
-        let Some(offer) = destination.offer.take_if(is_answered) else { return };
-        let targets_version = self.router.view().targets_version();
+        let destination = self.destinations.get_mut(&receiver);
+        let destination =
+            destination.filter(|destination| destination.offer.as_ref().is_some_and(is_answered));
+        let Some(offer) = destination.and_then(|destination| destination.close_offer(now)) else { return };
+        let is_draining = self.router.view().is_leaving(store.epoch());
+        let (mut retries, mut rerouted, mut has_progress) = (Vec::new(), Plan::default(), false);
         for (entry @ Entry { handle, .. }, decision) in offer.entries.into_iter().zip(receipt.decisions) {
-            if let Decision::Held { higher_age } = decision {
+            if let Decision::Held { higher_age } = decision.ignore_record() {
                 higher_age.inspect(|&age| store.raise_age(handle, age, offer.created_at));
             }
-            let (is_redundant, counter) = match decision {
-                Decision::Held { .. } if entry.is_replica => {
-                    counters.replicated_blocks.inc();
-                    store.confirm_replica(handle, receiver);
-                    continue;
-                }
-                _ if entry.is_replica => continue,
-                Decision::Held { .. } => (true, &counters.delivered_blocks),
-                Decision::Declined => (false, &counters.declined_blocks),
-                // The copy is not lost, and may be evicted first.
-                Decision::Purged => (true, &counters.declined_blocks),
-                Decision::NotTarget => {
-                    // The copy stays required until a scan under the newer ring.
-                    self.depends_on_members = true;
-                    continue;
-                }
+            let Some((retry, is_disk_out_of_use)) = create_retry(store, entry, decision) else {
+                self.finish_entry((store, counters), entry, (receiver, decision));
+                has_progress = true;
+                continue;
             };
-            counter.inc();
-            let receipt = CopyReceipt { receiver: receiver.incarnation, targets_version, is_redundant };
-            // Clients may keep avoiding a first target that takes copies, so only a ring change makes a copy unused.
-            let is_spared = !entry.is_required && !matches!(decision, Decision::Purged);
-            store.replace_receipt(handle, Some(receipt), is_spared);
             self.required.remove(entry);
+            let find_next_receiver = || self.router.find_next_receiver(handle.placement, receiver);
+            if let Some(index) = (is_draining && is_disk_out_of_use).then(find_next_receiver).flatten() {
+                let disk_queue = retry.disk_queue.map(|id| DiskQueueId::new(id.drive_index));
+                rerouted.add_entry(Entry { disk_queue, is_rerouted: true, ..retry }, Some(index));
+                has_progress |= !entry.is_rerouted;
+            } else {
+                has_progress |= retry.disk_queue != entry.disk_queue;
+                self.required.add(retry);
+                retries.push(retry);
+            }
         }
+        let destination = self.destinations.get_mut(&receiver).expect("the receiver had an offer");
+        destination.requeue_entries(retries);
+        offer.disk_queue.inspect(|&id| destination.queue.record_receipt(id, has_progress, now));
+        self.handle_copies(rerouted, false, timers, now);
+    }
+
+    /// Records the last decision on `entry`.
+    fn finish_entry(
+        &mut self,
+        (store, counters): (&BlockStore, &MoveCounters),
+        entry @ Entry { handle, kind, .. }: Entry,
+        (receiver, decision): (Epoch, Decision),
+    ) {
+        let (confirmation, counter) = match decision {
+            Decision::Held { .. } if kind == EntryKind::Replica => {
+                counters.replicated_blocks.inc();
+                return store.confirm_replica(handle, receiver);
+            }
+            _ if kind == EntryKind::Replica => return,
+            Decision::Written { .. } => (Confirmation::Written, &counters.delivered_blocks),
+            Decision::Held { .. } | Decision::Unwritten { .. } => {
+                (Confirmation::Held, &counters.delivered_blocks)
+            }
+            Decision::Declined | Decision::Later { .. } => (Confirmation::None, &counters.declined_blocks),
+            // The copy is not lost, and may be evicted first.
+            Decision::Purged => (Confirmation::Held, &counters.declined_blocks),
+            Decision::NotTarget => {
+                // The copy stays required until a scan under the newer ring.
+                self.depends_on_members = true;
+                return;
+            }
+        };
+        counter.inc();
+        let receipt = CopyReceipt {
+            receiver: receiver.incarnation,
+            targets_version: self.router.view().targets_version(),
+            is_redundant: confirmation != Confirmation::None,
+        };
+        // Clients may keep avoiding a first target that takes copies, so only a ring change makes a copy unused.
+        let is_spared = kind == EntryKind::Substitute && decision != Decision::Purged;
+        store.record_receipt(handle, (receipt, confirmation), is_spared);
+        if kind == EntryKind::Imported {
+            store.remove_excluded_copy(handle);
+        }
+        self.required.remove(entry);
     }
 
     /// Returns the next blocks for `receiver`, beginning with those of its open offer.
@@ -309,33 +369,39 @@ impl Sender {
             pending_count: 0,
         };
         let Some(destination) = self.destinations.get_mut(&receiver) else { return offer };
-        let repeated_entries = destination.offer.take().into_iter().flat_map(|offer| offer.entries);
-        repeated_entries
-            .rev()
-            .for_each(|entry| destination.queue.select_part(entry.is_on_disk).push_front(entry));
+        if let Some(repeated) = destination.close_offer(now) {
+            destination.requeue_entries(repeated.entries);
+        }
         // The receiver postpones a whole offer for its write budget, so blocks in memory share none with those on a drive.
-        let (mut entries, is_on_disk) = (Vec::new(), destination.queue.in_memory.is_empty());
+        let (mut entries, disk_queue) = (Vec::new(), destination.queue.find_due_disk_queue(now));
         for _ in 0..MAX_ENTRIES_PER_LOCK {
-            let Some(entry) = destination.queue.select_part(is_on_disk).pop_front() else { break };
-            let block = store.export_block(entry.handle, now);
-            let Some(block) = block.filter(|block| !(entry.is_replica && block.is_on_disk)) else {
+            let Some(entry) = destination.queue.select_part(disk_queue).pop_front() else { break };
+            let (block, is_replica) =
+                (store.export_block(entry.handle, now), entry.kind == EntryKind::Replica);
+            let Some(block) = block.filter(|block| !(is_replica && block.is_on_disk)) else {
                 self.required.remove(entry);
                 continue;
             };
-            if block.is_on_disk && !is_on_disk {
-                let evicted_entry = Entry { is_on_disk: true, ..entry };
+            if block.is_on_disk && disk_queue.is_none() {
                 self.required.remove(entry);
-                self.required.add(evicted_entry);
-                destination.queue.on_disk.push_front(evicted_entry);
+                if let Some(drive_index) = store.find_drive_index(entry.handle) {
+                    let evicted_entry = Entry { disk_queue: Some(DiskQueueId::new(drive_index)), ..entry };
+                    self.required.add(evicted_entry);
+                    destination.queue.select_part(evicted_entry.disk_queue).push_front(evicted_entry);
+                }
                 continue;
             }
-            offer.blocks.push(OfferedBlock { is_replica: entry.is_replica, ..block });
+            offer.blocks.push(OfferedBlock {
+                is_replica,
+                is_on_disk: block.is_on_disk || entry.is_retry,
+                ..block
+            });
             entries.push(entry);
             if entries.len() == MAX_OFFER_BLOCKS {
                 break;
             }
         }
-        destination.offer = Some(OpenOffer { id: offer.id, entries, created_at: now });
+        destination.offer = Some(OpenOffer { id: offer.id, entries, disk_queue, created_at: now });
         offer.pending_count = destination.count_pending_blocks();
         if offer.pending_count == 0 {
             destination.queue = EntryQueue::default();
@@ -353,4 +419,17 @@ impl Sender {
     pub(super) fn get_required_counts(&self) -> RequiredCounts {
         self.required
     }
+}
+
+/// Returns the entry for the next offer, if `decision` is none for a copy with a record, and whether the receiver's disk
+/// is out of use. The entry waits like any copy on a drive, so no readiness depends on a write.
+fn create_retry(store: &BlockStore, entry: Entry, decision: Decision) -> Option<(Entry, bool)> {
+    let (is_received, is_disk_out_of_use) = match decision {
+        _ if entry.kind == EntryKind::Replica => return None,
+        Decision::Unwritten { is_disk_out_of_use, .. } => (true, is_disk_out_of_use),
+        Decision::Later { is_disk_out_of_use } => (false, is_disk_out_of_use),
+        _ => return None,
+    };
+    let disk_queue = Some(DiskQueueId { drive_index: store.find_drive_index(entry.handle)?, is_received });
+    Some((Entry { disk_queue, is_retry: true, ..entry }, is_disk_out_of_use))
 }

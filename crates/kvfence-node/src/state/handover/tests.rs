@@ -2,7 +2,11 @@
 
 mod ages;
 mod cluster;
+mod disk_cluster;
+mod disk_histories;
+mod disks;
 mod drains;
+mod drives;
 mod interruptions;
 mod joins;
 mod random_histories;

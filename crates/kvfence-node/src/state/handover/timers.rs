@@ -1,9 +1,27 @@
 //! The timers of a handover. Each only delays an attempt, so none decides where a block is.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
+
+/// A delay doubles this often.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+/// The delays between attempts that make no progress.
+#[derive(Default)]
+pub(super) struct Backoff {
+    exponent: u32,
+}
+
+impl Backoff {
+    pub(super) fn compute_next_delay(&mut self, first_delay: Duration) -> Duration {
+        let delay = first_delay * (1 << self.exponent);
+        self.exponent = MAX_BACKOFF_EXPONENT.min(self.exponent + 1);
+        delay
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Timer {

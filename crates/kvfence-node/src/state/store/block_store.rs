@@ -51,6 +51,10 @@ pub(super) struct State {
     pub(super) hot_copies: Vec<BlockHandle>,
     /// Whether a scan is running, which could miss a copy that returns from a drive to memory.
     pub(super) is_scanning: bool,
+    /// The copies from earlier epochs have commit ids up to this.
+    pub(super) imported_serial: u64,
+    /// [`Self::count_lost_copies`] when the node stopped taking blocks in order to leave.
+    pub(super) lost_count_before_drain: Option<u64>,
 }
 
 impl State {
@@ -124,6 +128,8 @@ impl BlockStore {
             unscanned_copies: Vec::new(),
             hot_copies: Vec::new(),
             is_scanning: false,
+            imported_serial: 0,
+            lost_count_before_drain: None,
         });
         let purge_history = RwLock::new(purge_history);
         Arc::new(Self { epoch, context, state, allocation_lock: RwLock::new(()), purge_history })

@@ -71,6 +71,7 @@ impl BlockStore {
         let block_count = disk.list_tenants().iter().map(|(_, usage)| usage.block_count).sum();
         drop(disk);
         state.index.import_disk(link, origin.last_serial);
+        state.imported_serial = origin.last_serial;
         state.ring_view = Arc::new(state.ring_view.require_scan(self.epoch()));
         Some(block_count)
     }

@@ -91,6 +91,8 @@ pub(super) struct Index {
     last_serial: u64,
     /// The number of insertions and changed placements.
     copy_serial: u64,
+    /// The evicted blocks that had neither an entry in the disk tier nor a copy on a target.
+    lost_copy_count: u64,
 }
 
 impl Index {
@@ -109,6 +111,7 @@ impl Index {
             replicas: ReplicaTable::default(),
             last_serial: 0,
             copy_serial: 0,
+            lost_copy_count: 0,
         }
     }
 
@@ -296,6 +299,10 @@ impl Index {
 
     pub(super) fn get_copy_serial(&self) -> u64 {
         self.copy_serial
+    }
+
+    pub(super) fn get_lost_copy_count(&self) -> u64 {
+        self.lost_copy_count
     }
 
     pub(super) fn get_receipt(&self, id: BlockId) -> Option<CopyReceipt> {

@@ -13,7 +13,7 @@ use kvfence_core::message::Refusal;
 use kvfence_core::message::moves::OfferedBlock;
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
-use kvfence_disk::state::{ListedBlock, MoveForecast};
+use kvfence_disk::state::{Confirmation, ListedBlock, MoveForecast};
 use parking_lot::MutexGuard;
 
 use super::age::AgeOrigin;
@@ -38,6 +38,28 @@ pub(crate) struct Unscanned {
     pub(crate) older_reservations: Vec<Placement>,
 }
 
+/// A copy that has an entry in the disk tier.
+#[derive(Clone, Copy)]
+pub(crate) struct DiskCopy {
+    pub(crate) handle: BlockHandle,
+    pub(crate) drive_index: u8,
+    /// Whether memory lacks it.
+    pub(crate) is_evicted: bool,
+    /// Whether its entry has a [`Confirmation`].
+    pub(crate) is_confirmed: bool,
+}
+
+impl From<ListedBlock<'_>> for DiskCopy {
+    fn from(block @ ListedBlock { drive_index, is_evicted, confirmation, .. }: ListedBlock) -> Self {
+        Self {
+            handle: block.into(),
+            drive_index,
+            is_evicted,
+            is_confirmed: confirmation != Confirmation::None,
+        }
+    }
+}
+
 impl State {
     /// Records that the copy with `id` has been accepted by `check`, whose placement it has.
     pub(super) fn record_acceptance(&mut self, id: BlockId, check: TargetCheck) {
@@ -46,6 +68,15 @@ impl State {
         {
             self.unscanned_copies.push((handle, check.targets_version()));
         }
+    }
+
+    /// Returns whether the copy is in memory.
+    fn set_receipt(&mut self, handle: BlockHandle, receipt: Option<CopyReceipt>) -> bool {
+        let (is_in_memory, version) = (self.find_copy(handle).is_some(), self.ring_view.targets_version());
+        if is_in_memory {
+            self.index.set_receipt(handle.id, receipt.filter(|receipt| receipt.targets_version == version));
+        }
+        is_in_memory
     }
 
     /// Returns the block in memory that `handle` names, unless it is gone or has another placement.
@@ -63,6 +94,9 @@ impl BlockStore {
             // An import of the disk replaces the view too, once.
             let mut state = self.state.lock();
             if Arc::ptr_eq(&state.ring_view, &previous) {
+                state.lost_count_before_drain = view
+                    .is_leaving(self.epoch())
+                    .then(|| state.lost_count_before_drain.unwrap_or_else(|| state.count_lost_copies()));
                 return state.ring_view = view;
             }
         }
@@ -82,18 +116,29 @@ impl BlockStore {
         self.state.lock().index.get_copy_serial()
     }
 
-    /// Passes each copy that is not purged to `visit`. It holds the store's lock throughout, so it is for checkers.
-    pub fn visit_copies(&self, mut visit: impl FnMut(&Namespace, &BlockKey, Placement)) {
+    /// Passes each copy that is not purged to `visit`, with whether it is from an earlier epoch. It holds the store's lock
+    /// throughout, so it is for checkers.
+    pub fn visit_copies(&self, mut visit: impl FnMut(&Namespace, &BlockKey, Placement, bool)) {
         let state = self.state.lock();
         let policy = state.index.get_policy();
         for (.., block) in policy.list_slots(0..policy.count_slots()) {
             if !block.partition.is_purged() {
-                visit(block.namespace(), &block.key, block.placement.load());
+                visit(
+                    block.namespace(),
+                    &block.key,
+                    block.placement.load(),
+                    state.is_imported(block.commit_id),
+                );
             }
         }
         if let Some(disk) = state.index.disk().map(DiskLink::lock) {
             for block in disk.list_blocks(0..disk.count_slots()).filter(|block| block.is_evicted) {
-                visit(block.name.namespace, block.name.key, block.info.placement);
+                visit(
+                    block.name.namespace,
+                    block.name.key,
+                    block.info.placement,
+                    state.is_imported(block.info.commit_id),
+                );
             }
         }
     }
@@ -112,21 +157,20 @@ impl BlockStore {
         result
     }
 
-    /// Like [`Self::select_copies`] for the copies that are only on a drive, most recently used first. They keep no receipts.
-    pub(crate) fn select_disk_copies<T>(&self, mut select: impl FnMut(BlockHandle) -> Option<T>) -> Vec<T> {
+    /// Like [`Self::select_copies`] for the entries of the disk tier, most recently used first. They keep no receipts.
+    pub(crate) fn select_disk_copies<T>(&self, mut select: impl FnMut(DiskCopy) -> Option<T>) -> Vec<T> {
         let (slot_count, mut selected) =
             (self.context.disk().map_or(0, |disk| disk.lock().count_slots()), Vec::new());
         for start in (0..slot_count).step_by(MAX_LISTED_PER_LOCK) {
             let state = self.state.lock();
             let Some(disk) = state.index.disk().map(DiskLink::lock) else { break };
-            let blocks =
-                disk.list_blocks(start..start + MAX_LISTED_PER_LOCK).filter(|block| block.is_evicted);
-            let batch: Vec<_> = blocks
-                .map(|block| ((block.idle_segment_count, block.info.position), BlockHandle::from(block)))
+            let batch: Vec<_> = disk
+                .list_blocks(start..start + MAX_LISTED_PER_LOCK)
+                .map(|block| ((block.idle_segment_count, block.info.position), DiskCopy::from(block)))
                 .collect();
             drop(disk);
             MutexGuard::unlock_fair(state);
-            selected.extend(batch.into_iter().filter_map(|(order, handle)| Some((order, select(handle)?))));
+            selected.extend(batch.into_iter().filter_map(|(order, copy)| Some((order, select(copy)?))));
         }
         selected.sort_by_key(|&(order, _)| order);
         selected.into_iter().map(|(_, value)| value).collect()
@@ -221,23 +265,26 @@ impl BlockStore {
         })
     }
 
-    /// Replaces the copy's receipt. A receipt from other targets than the store's has no effect, because this node may
-    /// have become the copy's first target.
+    /// Replaces the receipt of a copy in memory. A receipt from other targets than the store's has no effect, because
+    /// this node may have become the copy's first target.
     pub(crate) fn set_receipt(&self, handle: BlockHandle, receipt: Option<CopyReceipt>) {
-        self.replace_receipt(handle, receipt, false);
+        self.state.lock().set_receipt(handle, receipt);
     }
 
-    /// Like [`Self::set_receipt`]. With `is_spared`, the copy is not evicted first, but by the policy.
-    pub(crate) fn replace_receipt(&self, handle: BlockHandle, receipt: Option<CopyReceipt>, is_spared: bool) {
+    /// Like [`Self::set_receipt`], and gives the copy's record its `confirmation`. With `is_spared`, the copy is not evicted
+    /// from memory first, but by the policy.
+    pub(crate) fn record_receipt(
+        &self,
+        handle: BlockHandle,
+        (receipt, confirmation): (CopyReceipt, Confirmation),
+        is_spared: bool,
+    ) {
         let mut state = self.state.lock();
-        let targets_version = state.ring_view.targets_version();
-        if state.find_copy(handle).is_some() {
-            state
-                .index
-                .set_receipt(handle.id, receipt.filter(|receipt| receipt.targets_version == targets_version));
-            if is_spared {
-                state.index.spare_copy(handle.id);
-            }
+        if state.set_receipt(handle, Some(receipt)) && is_spared {
+            state.index.spare_copy(handle.id);
+        }
+        if receipt.targets_version == state.ring_view.targets_version() {
+            state.set_confirmation(handle, confirmation);
         }
     }
 
@@ -286,10 +333,13 @@ impl BlockStore {
             ..metadata
         });
         let footprint = compute_footprint(namespace.block_bytes);
-        let (is_present, forecast) = self.predict_move(&name, metadata.placement, now);
+        let (is_present, forecast) = {
+            let state = self.state.lock();
+            (state.has_copy(&name, now), self.predict_move(&state, &name, metadata.placement, now))
+        };
         match forecast {
             _ if is_present => reserve(for_memory),
-            MoveForecast::Queued(queue_length) if self.has_room_for_unwritten(namespace, queue_length) => {
+            MoveForecast::Queued(queued_bytes) if self.has_room_for_unwritten(namespace, queued_bytes) => {
                 reserve(for_disk)
             }
             MoveForecast::Queued(_) | MoveForecast::OverBudget if is_on_disk => Err(NotReserved::InProgress),
@@ -303,25 +353,32 @@ impl BlockStore {
         }
     }
 
-    /// Returns whether the node has the block, and what its disk would do with it otherwise.
-    fn predict_move(&self, name: &BlockName, placement: Placement, now: Timestamp) -> (bool, MoveForecast) {
-        let (limits, state) = (self.context.get_disk_limits(&name.namespace.tenant, now), self.state.lock());
-        let pending_bytes = state.index.get_tenant_usage(&name.namespace.tenant).reserved_bytes as u64;
-        let forecast = state
-            .index
-            .disk()
-            .map(|disk| disk.lock().predict_move(name.namespace, placement, limits, pending_bytes, now));
-        (state.has_copy(name, now), forecast.unwrap_or(MoveForecast::Refused))
+    /// Returns what the disk would do with the block if it were new. Each record passes through memory.
+    pub(super) fn predict_move(
+        &self,
+        state: &State,
+        &BlockName { namespace, .. }: &BlockName,
+        placement: Placement,
+        now: Timestamp,
+    ) -> MoveForecast {
+        let fits_memory =
+            || compute_footprint(namespace.block_bytes) as u64 <= self.compute_memory_limit(namespace);
+        let Some(disk) = state.index.disk().filter(|_| fits_memory()) else { return MoveForecast::Refused };
+        let limits = self.context.get_disk_limits(&namespace.tenant, now);
+        let pending_bytes = state.index.get_tenant_usage(&namespace.tenant).reserved_bytes as u64;
+        disk.lock().predict_move(namespace, placement, limits, pending_bytes, now)
     }
 
-    /// Whether eviction would spare a further block behind `queue_length` others and the tenant's reservations.
-    fn has_room_for_unwritten(&self, namespace: &Namespace, queue_length: u64) -> bool {
-        let quota = self.context.get_quota(&namespace.tenant).unwrap_or(u64::MAX);
-        let memory_bytes = quota.min(self.context.arena.capacity_bytes() as u64);
+    /// Whether eviction would spare a further block behind `queued_bytes` of others and the tenant's reservations.
+    fn has_room_for_unwritten(&self, namespace: &Namespace, queued_bytes: u64) -> bool {
         let reserved_bytes =
             self.state.lock().index.get_tenant_usage(&namespace.tenant).reserved_bytes as u64;
-        reserved_bytes + queue_length * (compute_footprint(namespace.block_bytes) as u64)
-            < memory_bytes / UNWRITTEN_SHARE_DIVISOR as u64
+        reserved_bytes + queued_bytes < self.compute_memory_limit(namespace) / UNWRITTEN_SHARE_DIVISOR as u64
+    }
+
+    fn compute_memory_limit(&self, namespace: &Namespace) -> u64 {
+        let quota = self.context.get_quota(&namespace.tenant).unwrap_or(u64::MAX);
+        quota.min(self.context.arena.capacity_bytes() as u64)
     }
 }
 

@@ -11,12 +11,14 @@ use kvfence_core::lease::Lease;
 use kvfence_core::location::{Placement, list_candidates, list_targets};
 use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
 use kvfence_core::message::moves::MoveRequest;
-use kvfence_core::message::{Admission, Batch, CommitOutcome, Purpose, Reply, Request};
+use kvfence_core::message::{Admission, Batch, CommitOutcome, Purpose, Reply, Request, UnreadCause};
 use kvfence_core::rendezvous::Ranking;
 use kvfence_core::ring::MemberState::{self, Active, Standby, Transit};
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
+use kvfence_disk::state::{Config, ReadFailure};
 
+use super::drives::TestDisk;
 use crate::state::handover::{Exchange, Handover, MoveCounters, POLL_INTERVAL, Progress};
 use crate::state::store::{BlockStore, OtherCopy, Policies, Reservation, StoreContext};
 use crate::test_support::*;
@@ -27,6 +29,8 @@ pub const LEASE_DURATION: Duration = Duration::from_secs(2);
 const BLOCK_BYTES: usize = 4096;
 
 pub struct TestNode {
+    pub name: Arc<str>,
+    pub disk: Option<TestDisk>,
     pub store: Arc<BlockStore>,
     pub context: StoreContext,
     pub handover: Arc<Handover>,
@@ -54,6 +58,10 @@ pub struct Cluster {
     pub now: Timestamp,
     pub exchange_count: usize,
     pub memory_bytes: usize,
+    /// The tier of each further node.
+    pub disk_config: Option<Config>,
+    /// Whether the connections have the capability `WRITE_RECEIPTS`.
+    pub has_write_receipts: bool,
 }
 
 pub fn get_placement(number: u64) -> Placement {
@@ -76,6 +84,8 @@ impl Cluster {
             now: Timestamp::ZERO,
             exchange_count: 0,
             memory_bytes: 8 * MIB,
+            disk_config: None,
+            has_write_receipts: true,
         };
         (0..node_count).for_each(|_| _ = cluster.add_node());
         cluster.run_for(Duration::from_secs(1));
@@ -92,11 +102,21 @@ impl Cluster {
 
     /// Registers a node as `Standby`, and returns its index.
     pub fn add_node(&mut self) -> usize {
+        let disk = self.disk_config.clone().map(|config| TestDisk::new(config, self.now));
+        self.register_node(self.nodes.len().to_string().into(), disk)
+    }
+
+    pub fn register_node(&mut self, name: Arc<str>, disk: Option<TestDisk>) -> usize {
         let index = self.nodes.len();
         let epoch = Epoch { revision: index as u64, incarnation: index as u64, ..EPOCH };
-        let context = create_context(self.memory_bytes, Policies::default());
+        let mut context = create_context(self.memory_bytes, Policies::default());
+        if let Some(disk) = &disk {
+            context = context.with_disk(disk.tier.clone());
+        }
         let store = BlockStore::new(epoch, context.clone(), Arc::default());
         self.nodes.push(TestNode {
+            name: name.clone(),
+            disk,
             handover: Handover::new(store.clone(), self.counters.clone()),
             store,
             context,
@@ -108,8 +128,7 @@ impl Cluster {
             blocked_indexes: 0..0,
             purge_history: PurgeHistory::default(),
         });
-        let name = Arc::<str>::from(index.to_string());
-        let member = Member { address: name.clone(), name, epoch, weight: 1, state: Standby };
+        let member = Member { address: index.to_string().into(), name, epoch, weight: 1, state: Standby };
         Arc::make_mut(&mut self.ring).members.push(member);
         self.write_state(index, Some(Standby));
         index
@@ -303,7 +322,20 @@ impl Cluster {
     }
 
     pub fn poll_node(&self, index: usize) -> Vec<Exchange> {
-        self.nodes[index].handover.poll(self.now)
+        let mut exchanges = self.nodes[index].handover.poll(self.now);
+        exchanges.iter_mut().for_each(|exchange| exchange.set_write_receipts(self.has_write_receipts));
+        exchanges
+    }
+
+    pub fn run_disk_jobs(&self, index: usize) {
+        let TestNode { disk, store, .. } = &self.nodes[index];
+        disk.as_ref().inspect(|disk| disk.run_jobs(store, self.now));
+    }
+
+    /// Returns the block to the node's memory, if it is only on a drive.
+    pub fn read_block(&self, index: usize, key: &BlockKey) -> Result<(), ReadFailure> {
+        let TestNode { disk, store, .. } = &self.nodes[index];
+        disk.as_ref().map_or(Ok(()), |disk| disk.read_block(store, (&self.namespace, key), self.now))
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -312,9 +344,10 @@ impl Cluster {
             for index in 0..self.nodes.len() {
                 self.advance_join(index);
                 self.read_ring(index);
+                self.run_disk_jobs(index);
                 for exchange in self.poll_node(index) {
                     self.exchange_count += 1;
-                    self.run_exchange(index, exchange);
+                    self.run_timed_exchange(index, exchange);
                 }
             }
             self.now += POLL_INTERVAL;
@@ -327,9 +360,19 @@ impl Cluster {
         exchange.finish(self.now);
     }
 
+    /// Like [`Self::run_exchange`], and advances the clock by the time of the sender's reads.
+    fn run_timed_exchange(&mut self, index: usize, mut exchange: Exchange) {
+        while !self.nodes[index].is_silent && self.run_request(index, &mut exchange) {
+            let disks = self.nodes.iter().filter_map(|node| node.disk.as_ref());
+            self.now += disks.map(|disk| disk.read_time.take()).sum::<Duration>();
+        }
+        exchange.finish(self.now);
+    }
+
     /// Sends the next request of the node with `index`, and delivers its replies. Returns whether it had one.
     pub fn run_request(&self, index: usize, exchange: &mut Exchange) -> bool {
         let Some(request) = exchange.poll_request(self.now) else { return false };
+        self.run_disk_jobs(index);
         let peer = &self.nodes[exchange.address().parse::<usize>().unwrap()];
         if !peer.is_silent && !peer.blocked_indexes.contains(&index) {
             self.deliver_replies(
@@ -352,11 +395,23 @@ impl Cluster {
                 vec![(result.map_or_else(Reply::Rejected, |()| Reply::Announced), Vec::new())]
             }
             Request::Move(MoveRequest::List { receiver, receipt, .. }) => {
+                let mut decisions = receipt.iter().flat_map(|receipt| &receipt.decisions);
+                assert!(
+                    self.has_write_receipts
+                        || decisions.all(|&decision| decision == decision.ignore_record())
+                );
                 vec![(Reply::Offer(handover.handle_list(receiver, receipt, self.now)), Vec::new())]
             }
             Request::Move(MoveRequest::Get(batch)) => {
                 let admissions = vec![Admission::Queued; batch.keys.len()];
+                let node_index = index;
                 let blocks = (0..).zip(batch.keys).map(|(index, key)| {
+                    let create_unread = |cause| (Reply::Unread { index, cause }, Vec::new());
+                    match self.read_block(node_index, &key) {
+                        Err(ReadFailure::DriveFailed) => return create_unread(UnreadCause::DiskFailed),
+                        Err(ReadFailure::Overloaded) => return create_unread(UnreadCause::Overloaded),
+                        Ok(()) | Err(ReadFailure::NotFound) => {}
+                    }
                     match store.get(&batch.namespace, &key, self.now) {
                         Some((block, commit)) => (
                             Reply::Block { index, grant, key, commit },

@@ -229,7 +229,7 @@ impl History {
                 self.cluster.is_ready(index) && !node.is_leaving,
                 "seed {seed}: node {index} is stuck in {ring:?}"
             );
-            node.store.visit_copies(|_, _, placement| {
+            node.store.visit_copies(|_, _, placement, _| {
                 assert!(
                     list_node_indexes(ring, list_candidates(&ranking, placement)).contains(&index),
                     "seed {seed}"

@@ -30,5 +30,5 @@ fn limit_that_persists_declines_its_blocks_and_does_not_stop_the_queue() {
     let (mut cluster, _reservations) = start_drain_to_busy_receiver();
     cluster.run_for(20 * SECOND);
     assert!(cluster.get_progress(0).is_drained);
-    assert_eq!(cluster.nodes[0].handover.count_declined_blocks(), BLOCK_COUNT);
+    assert_eq!(cluster.nodes[0].handover.count_lost_blocks(cluster.now), BLOCK_COUNT as u64);
 }

@@ -117,7 +117,7 @@ fn block_that_the_receiver_has_purged_first_does_not_count_as_lost() {
     let (mut cluster, pull) = start_pull();
     cluster.apply_purge(RECEIVER, 1, None);
     cluster.run_exchange(RECEIVER, pull);
-    let lost_count = cluster.nodes[SENDER].handover.count_declined_blocks();
+    let lost_count = cluster.nodes[SENDER].handover.count_lost_blocks(cluster.now);
     assert_eq!((lost_count, cluster.counters.declined_blocks.get()), (0, 1));
 }
 

@@ -23,14 +23,16 @@ impl Index {
         let tenant_bytes = self.get_tenant_usage(&partition.namespace.tenant).count_held_bytes();
         let limit_bytes =
             if cause == RemovalCause::Quota { tenant_bytes } else { self.total.count_held_bytes() };
-        let (population, has_receipt) =
-            (tenant_bytes / partition.footprint * self.tenants.len(), self.receipts.get(id).is_some());
+        let (population, receipt) =
+            (tenant_bytes / partition.footprint * self.tenants.len(), self.receipts.get(id));
         self.removals.record_memory(self.total.count_held_bytes() as u64);
         let use_count = self.blocks.get_history(id)?.count_uses();
         let block = self.remove(id)?;
         let is_evicted = matches!(cause, RemovalCause::Memory | RemovalCause::Quota);
-        let has_copy = is_evicted
-            && (has_receipt || self.disk().is_some_and(|disk| disk.lock().find_block(id).is_some()));
+        let has_record = is_evicted && self.disk().is_some_and(|disk| disk.lock().find_block(id).is_some());
+        let has_copy = has_record || is_evicted && receipt.is_some();
+        self.lost_copy_count +=
+            u64::from(is_evicted && !has_record && !receipt.is_some_and(|receipt| receipt.is_redundant));
         let removal = Removal {
             id,
             tenant: &block.partition.namespace.tenant,
