@@ -8,7 +8,7 @@ use kvfence_core::time::Timestamp;
 use super::config::{ENTRY_BYTES, PARTITION_BYTES};
 use super::disk_state::DiskState;
 use super::index::Stage;
-use super::writes::{INDEX_RESERVE_DIVISOR, Offer};
+use super::writes::INDEX_RESERVE_DIVISOR;
 use crate::block::{BlockName, TenantLimits};
 use crate::layout::{PAGE_BYTES, compute_record_bytes};
 
@@ -56,10 +56,8 @@ impl DiskState {
         let fits_quota =
             limits.quota_bytes.is_none_or(|quota_bytes| held_bytes + record_bytes <= quota_bytes);
         let drive_index = match self.select_drive(placement, record_bytes) {
-            _ if !self.is_writable || !fits_quota => return MoveForecast::Refused,
-            Ok(drive_index) => drive_index,
-            Err(Offer::Unavailable) => return MoveForecast::OutOfUse,
-            Err(_) => return MoveForecast::Refused,
+            Ok(drive_index) if self.is_writable && fits_quota => drive_index,
+            _ => return MoveForecast::Refused,
         };
         let burst_bytes = self.admission.budget.burst_bytes;
         let budget_bytes = match self.is_first_fill(drive_index, pending_bytes + record_bytes) {
@@ -67,7 +65,9 @@ impl DiskState {
             // The margin must not keep a record of a whole segment waiting forever.
             false => (pending_bytes + record_bytes + burst_bytes / MOVE_MARGIN_DIVISOR).min(burst_bytes / 2),
         };
-        if !self.has_room_for_move(drive_index, record_bytes, pending_bytes) {
+        if !self.drives[drive_index].is_healthy() {
+            MoveForecast::OutOfUse
+        } else if !self.has_room_for_move(drive_index, record_bytes, pending_bytes) {
             MoveForecast::Refused
         } else if !self.admission.has_move_budget(budget_bytes) {
             MoveForecast::OverBudget

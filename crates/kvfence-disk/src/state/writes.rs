@@ -40,7 +40,7 @@ pub enum Offer {
     TooLarge,
     /// The block is from another node, and would cause the first eviction.
     Full,
-    /// Writes are stopped, no drive is healthy, or the drive's queue is full.
+    /// Writes are stopped, or the drive's queue is full.
     Unavailable,
 }
 
@@ -320,19 +320,18 @@ impl DiskState {
     }
 
     /// Selects a healthy drive in proportion to its size. The blocks of one run share a drive, so a lost drive
-    /// breaks few prefixes.
+    /// breaks few prefixes. If none is healthy, the block waits for one of the others while it stays in memory.
     pub(super) fn select_drive(&self, placement: Placement, record_bytes: u64) -> Result<usize, Offer> {
-        let mut fitting = self
+        let fitting = self
             .drives
             .iter()
             .enumerate()
             .filter(|(_, drive)| record_bytes <= drive.log.layout.segment_bytes);
-        let healthy = fitting.clone().filter(|(_, drive)| drive.is_healthy());
-        let mut sizes = healthy.map(|(index, drive)| (index, drive.log.layout.count_bytes()));
+        let has_healthy_drive = fitting.clone().any(|(_, drive)| drive.is_healthy());
+        let eligible = fitting.filter(|(_, drive)| drive.is_healthy() == has_healthy_drive);
+        let mut sizes = eligible.map(|(index, drive)| (index, drive.log.layout.count_bytes()));
         let total_bytes = sizes.clone().map(|(_, size)| size).sum();
-        let Some(mut point) = compute_hash(self.config.seed, placement).checked_rem(total_bytes) else {
-            return Err(if fitting.next().is_some() { Offer::Unavailable } else { Offer::TooLarge });
-        };
+        let mut point = compute_hash(self.config.seed, placement).checked_rem(total_bytes).ok_or(Offer::TooLarge)?;
         let selected = sizes.find(|&(_, size)| point.checked_sub(size).map(|rest| point = rest).is_none());
         Ok(selected.expect("the point is below the total size").0)
     }

@@ -195,7 +195,9 @@ fn t8_a_hung_drive_pins_no_block_and_delays_no_call_or_erasure() {
     assert_eq!(fixture.tier.lock().purge("a", None), 2);
     fixture.advance_time(Duration::from_secs(30));
     assert_eq!(fixture.tier.lock().count_entries(), 1);
-    assert_eq!(fixture.commit(&create_block(1000)), Offer::Unavailable);
+    assert_eq!(fixture.commit(&create_block(1000)), Offer::Queued);
+    fixture.evict(&create_block(1000));
+    assert_eq!((fixture.host.pin_count.load(SeqCst), fixture.tier.lock().count_entries()), (0, 1));
     assert_eq!(fixture.read_block(&kept), Err(ReadFailure::DriveFailed));
     gate.release();
     wait_until("the drive has recovered", || fixture.tier.lock().get_drive_health(0) == DriveHealth::Healthy);

@@ -176,7 +176,8 @@ fn consecutive_errors_disable_a_drive_until_a_retry_succeeds() {
     }
     for _ in 0..2 {
         assert_eq!(run_read(&mut fixture, error), DriveHealth::Failed);
-        assert_eq!(fixture.offer(&Block::new("a", 100)), Offer::Unavailable);
+        fixture.offer(&Block::new("a", 100));
+        assert!(fixture.start_write(0).is_none());
         fixture.advance_time(RETRY_DELAY);
         assert_eq!(fixture.state.check_health(fixture.now), []);
     }

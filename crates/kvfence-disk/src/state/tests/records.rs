@@ -289,3 +289,18 @@ fn a_low_budget_copies_only_the_most_recently_used_records() {
         assert_eq!(fixture.list_records("a", 0..4), expected);
     }
 }
+
+#[test]
+fn a_block_that_is_committed_during_a_stall_is_written_after_it() {
+    let mut fixture = Fixture::new(create_config(8, 8));
+    fixture.offer(&Block::new("a", 0));
+    let stalled_job = fixture.start_write(0).unwrap();
+    fixture.advance_time(STALL_TIMEOUT);
+    assert_eq!(fixture.state.check_health(fixture.now), []);
+    (1..4).for_each(|number| _ = fixture.offer(&Block::new("a", number)));
+    fixture.state.cancel_write(Block::new("a", 2).name());
+    assert!(fixture.start_write(0).is_none());
+    fixture.finish_write(stalled_job, WriteOutcome::Written);
+    fixture.run_writes();
+    assert_eq!(fixture.list_records("a", 0..4), [0, 1, 3]);
+}
