@@ -331,7 +331,8 @@ impl DiskState {
         let eligible = fitting.filter(|(_, drive)| drive.is_healthy() == has_healthy_drive);
         let mut sizes = eligible.map(|(index, drive)| (index, drive.log.layout.count_bytes()));
         let total_bytes = sizes.clone().map(|(_, size)| size).sum();
-        let mut point = compute_hash(self.config.seed, placement).checked_rem(total_bytes).ok_or(Offer::TooLarge)?;
+        let mut point =
+            compute_hash(self.config.seed, placement).checked_rem(total_bytes).ok_or(Offer::TooLarge)?;
         let selected = sizes.find(|&(_, size)| point.checked_sub(size).map(|rest| point = rest).is_none());
         Ok(selected.expect("the point is below the total size").0)
     }

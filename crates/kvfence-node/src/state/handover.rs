@@ -71,6 +71,8 @@ pub struct Progress {
     pub outgoing_count: u64,
     /// The copies in memory for which a join or this node's drain waits.
     pub required_count: u64,
+    /// The size of those of which the node is no target.
+    pub displaced_bytes: u64,
     /// Like `required_count`, for the copies that are only on a drive.
     pub required_disk_count: u64,
     /// The blocks that other nodes have announced or offered.
@@ -204,6 +206,7 @@ impl Handover {
             is_scan_pending: state.sender.is_outdated(&view),
             outgoing_count: state.sender.count_pending_blocks(),
             required_count: state.sender.get_required_counts().in_memory,
+            displaced_bytes: state.sender.get_required_counts().displaced_bytes,
             required_disk_count: state.sender.get_required_counts().on_disk,
             incoming_count: state.receiver.count_pending_blocks(),
             has_disk_offer: state.receiver.has_disk_offer(),

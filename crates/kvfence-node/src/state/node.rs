@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -58,9 +58,8 @@ pub struct NodeState {
     retention: Mutex<Retention>,
     registration: RwLock<Registration>,
     ring_change_count: AtomicU64,
-    /// The bytes that the link can carry in time for each block that a drain has yet to move; `u64::MAX` without one.
-    drain_bytes_per_block: AtomicU64,
-    mean_block_bytes: AtomicU64,
+    /// See [`Self::is_link_reserved`].
+    is_link_reserved: AtomicBool,
 }
 
 impl NodeState {
@@ -81,8 +80,7 @@ impl NodeState {
             retention: Mutex::default(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),
-            drain_bytes_per_block: AtomicU64::new(u64::MAX),
-            mean_block_bytes: AtomicU64::new(0),
+            is_link_reserved: AtomicBool::new(false),
         })
     }
 
@@ -182,28 +180,17 @@ impl NodeState {
         );
         let end = drain.poll_end(self.get_grant(now).is_some(), progress, now);
         let link_rate = load.link_bytes_per_second.filter(|_| end.is_none());
-        let limit_bytes =
-            link_rate.map_or(u64::MAX, |rate| drain.compute_bytes_per_block(progress, rate, now));
-        let usage = self.get_store().map(|store| store.get_usage()).unwrap_or_default();
-        self.mean_block_bytes
-            .store((usage.committed_bytes / usage.block_count.max(1)) as u64, Ordering::Relaxed);
-        self.drain_bytes_per_block.store(limit_bytes, Ordering::Relaxed);
-        self.scheduler.update(now, |scheduler, _| scheduler.set_move_demand(0.0));
-        self.reserve_link_for_drain(0, now);
+        let demand = link_rate.map_or(0.0, |rate| drain.compute_link_demand(progress, rate, now));
+        self.scheduler.update(now, |scheduler, _| scheduler.set_move_demand(demand));
+        let sent_bytes = self.metrics.counters.sent_bytes.get();
+        let is_link_busy = link_rate.is_some_and(|rate| drain.poll_link_use(sent_bytes, rate, now));
+        self.is_link_reserved.store(demand >= 1.0 && is_link_busy, Ordering::Relaxed);
         end
     }
 
-    /// Gives a drain's moves the share of the link that they need if their blocks have at least `block_bytes`. Returns
-    /// whether that is all of it.
-    pub(crate) fn reserve_link_for_drain(&self, block_bytes: usize, now: Timestamp) -> bool {
-        let limit_bytes = self.drain_bytes_per_block.load(Ordering::Relaxed);
-        if limit_bytes == u64::MAX {
-            return false;
-        }
-        let block_bytes = self.mean_block_bytes.load(Ordering::Relaxed).max(block_bytes as u64);
-        let demand = block_bytes as f64 / limit_bytes.max(1) as f64;
-        self.scheduler.update(now, |scheduler, _| scheduler.set_move_demand(demand));
-        demand >= 1.0
+    /// Whether a drain's moves need all of the link, and a refused read would leave them more of it.
+    pub(crate) fn is_link_reserved(&self) -> bool {
+        self.is_link_reserved.load(Ordering::Relaxed)
     }
 
     /// Returns the node's ring.

@@ -11,6 +11,10 @@ use super::Progress;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// A drain plans to end earlier than its timeout by that divided by this value.
 const SLACK_DIVISOR: u32 = 5;
+/// The link's use is measured over this time.
+const LINK_SAMPLE_DURATION: Duration = Duration::from_secs(1);
+/// A link that carries less than this share of its rate is not what delays the moves.
+const MIN_BUSY_SHARE: f64 = 0.25;
 
 /// Why a drain ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +42,9 @@ pub struct Drain {
     planned_end: Timestamp,
     /// See [`JOIN_TIMEOUT`]. `None` while a member stays.
     join_deadline: Option<Timestamp>,
+    /// The start of the current measurement of the link, and the bytes sent before it.
+    link_sample: Option<(Timestamp, u64)>,
+    is_link_busy: bool,
 }
 
 impl Drain {
@@ -49,6 +56,8 @@ impl Drain {
             planned_end: now + (drain_timeout - drain_timeout / SLACK_DIVISOR),
             mark_deadline: now + member_timeout,
             join_deadline: None,
+            link_sample: None,
+            is_link_busy: true,
         }
     }
 
@@ -68,21 +77,35 @@ impl Drain {
         (now >= deadline).then_some(end)
     }
 
-    /// Returns the bytes that the link can still carry in time for each block without a receipt.
-    pub(crate) fn compute_bytes_per_block(
+    /// Returns the share of the link that the blocks in memory without a receipt need to move in time.
+    pub(crate) fn compute_link_demand(
         &self,
         progress: Progress,
         link_bytes_per_second: f64,
         now: Timestamp,
-    ) -> u64 {
-        if progress.member_state != Some(MemberState::Standby)
-            || progress.required_count == 0
-            || !progress.has_staying_member
-        {
-            return u64::MAX;
+    ) -> f64 {
+        if progress.member_state != Some(MemberState::Standby) || !progress.has_staying_member {
+            return 0.0;
         }
         let byte_count = self.planned_end.duration_since(now).as_secs_f64() * link_bytes_per_second;
-        byte_count as u64 / progress.required_count
+        progress.displaced_bytes as f64 / byte_count.max(1.0)
+    }
+
+    /// Returns whether the link was busy in the last measurement, or has none yet. `sent_bytes` is the node's total.
+    pub(crate) fn poll_link_use(
+        &mut self,
+        sent_bytes: u64,
+        link_bytes_per_second: f64,
+        now: Timestamp,
+    ) -> bool {
+        let (started_at, previous_bytes) = *self.link_sample.get_or_insert((now, sent_bytes));
+        let duration = now.duration_since(started_at);
+        if duration >= LINK_SAMPLE_DURATION {
+            let rate = (sent_bytes - previous_bytes) as f64 / duration.as_secs_f64();
+            (self.link_sample, self.is_link_busy) =
+                (Some((now, sent_bytes)), rate >= MIN_BUSY_SHARE * link_bytes_per_second);
+        }
+        self.is_link_busy
     }
 
     /// Whether the drain waits for the membership store. That saves blocks only if another member keeps running.

@@ -3,11 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kvfence_core::limits::MAX_BLOCK_BYTES;
 use kvfence_core::time::Timestamp;
 
 use super::POLL_INTERVAL;
 use super::timers::Backoff;
+use crate::arena::GRANULE_BYTES;
 use crate::state::store::BlockHandle;
+
+const _: () = assert!(MAX_BLOCK_BYTES / GRANULE_BYTES <= u16::MAX as usize);
 
 /// Why a copy is offered.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +50,8 @@ pub(super) struct Entry {
     pub(super) kind: EntryKind,
     /// `None` for a copy in memory. The others wait for all of those.
     pub(super) disk_queue: Option<DiskQueueId>,
+    /// The size of a displaced copy in memory. A drain plans its link with it.
+    pub(super) granule_count: u16,
     /// Whether a receiver has put off its decision. The copy is then offered for a drive, also from memory.
     pub(super) is_retry: bool,
     /// Whether a drain has passed it on to another target.
@@ -54,7 +60,11 @@ pub(super) struct Entry {
 
 impl Entry {
     pub(super) fn new(handle: BlockHandle, kind: EntryKind, disk_queue: Option<DiskQueueId>) -> Self {
-        Self { handle, kind, disk_queue, is_retry: false, is_rerouted: false }
+        Self { handle, kind, disk_queue, granule_count: 0, is_retry: false, is_rerouted: false }
+    }
+
+    pub(super) fn count_memory_bytes(self) -> u64 {
+        if self.disk_queue.is_none() { u64::from(self.granule_count) * GRANULE_BYTES as u64 } else { 0 }
     }
 
     /// Whether the handover is incomplete without its receipt.

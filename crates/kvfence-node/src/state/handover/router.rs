@@ -7,12 +7,15 @@ use kvfence_core::location::Placement;
 use kvfence_core::ring::{Epoch, MemberState};
 
 use super::queue::{DiskQueueId, Entry, EntryKind, EntryQueue};
+use crate::arena::GRANULE_BYTES;
 use crate::state::store::{BlockHandle, BlockStore, CopyReceipt, DiskCopy, RingView};
 
 /// The required entries, and the copies that have no target at all.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RequiredCounts {
     pub(super) in_memory: u64,
+    /// The size of the displaced ones among those.
+    pub(super) displaced_bytes: u64,
     /// A join waits for these only until a timeout.
     pub(super) on_disk: u64,
 }
@@ -20,10 +23,12 @@ pub(super) struct RequiredCounts {
 impl RequiredCounts {
     pub(super) fn add(&mut self, entry: Entry) {
         *self.select_count(entry) += u64::from(entry.is_required());
+        self.displaced_bytes += entry.count_memory_bytes();
     }
 
     pub(super) fn remove(&mut self, entry: Entry) {
         *self.select_count(entry) -= u64::from(entry.is_required());
+        self.displaced_bytes -= entry.count_memory_bytes();
     }
 
     pub(super) fn is_empty(self) -> bool {
@@ -165,7 +170,9 @@ impl Router {
             Role::Excluded { receiver } => (EntryKind::Imported, receiver),
         };
         plan.has_displaced_copies |= !matches!(role, Role::Substitute { .. });
-        plan.add_entry(Entry { kind, ..entry }, receiver);
+        let is_planned = kind == EntryKind::Displaced && entry.disk_queue.is_none();
+        let granule_count = if is_planned { store.get_footprint(entry.handle) / GRANULE_BYTES } else { 0 };
+        plan.add_entry(Entry { kind, granule_count: granule_count as u16, ..entry }, receiver);
     }
 
     /// Returns the target that a drain tries if no drive of `receiver` is in use. The first one follows the last.

@@ -184,6 +184,7 @@ impl Sender {
     fn add_plan(&mut self, plan: Plan) -> Vec<Epoch> {
         let mut epochs = Vec::new();
         self.required.in_memory += plan.required.in_memory;
+        self.required.displaced_bytes += plan.required.displaced_bytes;
         self.required.on_disk += plan.required.on_disk;
         self.depends_on_members |= plan.has_displaced_copies;
         for (index, queue) in plan.queues {

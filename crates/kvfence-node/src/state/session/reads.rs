@@ -93,8 +93,7 @@ pub(super) fn admit_get(
     let is_for_replica =
         is_move && batch.keys.first().is_some_and(|key| store.awaits_replica(&batch.namespace, key));
     let present_count = indexes.len() + disk_indexes.len();
-    let is_link_reserved = node.reserve_link_for_drain(block_bytes, now);
-    let may_queue = !transfers.is_full() && (is_move || !is_link_reserved);
+    let may_queue = !transfers.is_full() && (is_move || !node.is_link_reserved());
     let get = OpenGet::new(request_id, batch, (block_bytes, is_move), transfers.memory_bytes(), now);
     let demand = Demand {
         tenant: get.select_tenant().filter(|_| !is_for_replica),

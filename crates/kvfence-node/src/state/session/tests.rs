@@ -260,15 +260,19 @@ fn writer_learns_of_the_maximum_age_and_of_the_ages_of_open_reservations() {
     assert_eq!(call(Request::GetAges(batch), 3), Reply::Ages(vec![None, Some(Duration::from_secs(2))]));
 }
 
-/// Returns the admissions of a get at `seconds` into a drain that plans to end at 40 s. Its blocks have 400 KiB, which
-/// take 20 s at half of the link's rate.
-fn admit_get_during_drain(seconds: u64) -> Vec<Admission> {
-    let mut thread = VirtualThread::with_link_rate(Some(40_960.0));
-    let (node, namespace) = (thread.session.node.clone(), create_batch().namespace);
-    for key in (0..100).map(create_key) {
+/// Returns a node with 100 small blocks of 400 KiB together, which take 20 s at half of the link's rate, and perhaps block 1 of
+/// the tenant `large`. Its drain plans to end at 40 s.
+fn start_drain(large_block_bytes: Option<usize>) -> (VirtualThread, Drain) {
+    let thread = VirtualThread::with_link_rate(Some(40_960.0));
+    let node = thread.session.node.clone();
+    let small_blocks = (0..100).map(|number| (create_batch().namespace, create_key(number)));
+    let large_block =
+        large_block_bytes.map(|block_bytes| (create_namespace("large", block_bytes), create_key(1)));
+    for (namespace, key) in small_blocks.chain(large_block) {
         let mut reservation = node.get_store().unwrap().reserve(&namespace, &key, Timestamp::ZERO).unwrap();
-        reservation.write(&[1; 100]);
-        reservation.commit(Checksum::compute(&key, &[1; 100]), Timestamp::ZERO);
+        let bytes = vec![1; namespace.block_bytes];
+        reservation.write(&bytes);
+        reservation.commit(Checksum::compute(&key, &bytes), Timestamp::ZERO);
     }
     let mut ring = Ring::clone(&create_ring(EPOCH));
     ring.members[0].state = MemberState::Standby;
@@ -276,9 +280,28 @@ fn admit_get_during_drain(seconds: u64) -> Vec<Admission> {
     ring.members[1].name = "b".into();
     node.set_ring(Arc::new(ring));
     node.get_handover().unwrap().poll(Timestamp::ZERO);
+    (thread, Drain::new(Duration::from_secs(50), Duration::ZERO, Timestamp::ZERO))
+}
+
+fn admit_get_during_drain(seconds: u64) -> Vec<Admission> {
+    poll_drain_and_get(&mut start_drain(None), create_batch(), seconds)
+}
+
+/// Returns the admissions of a get at `seconds` into the drain.
+fn poll_drain_and_get(
+    (thread, drain): &mut (VirtualThread, Drain),
+    batch: Batch,
+    seconds: u64,
+) -> Vec<Admission> {
     let now = Timestamp::ZERO + Duration::from_secs(seconds);
-    node.poll_drain_end(&mut Drain::new(Duration::from_secs(50), Duration::ZERO, Timestamp::ZERO), now);
-    let frame = Frame { request_id: 1, message: create_get(false), payload_bytes: 0 };
+    thread.session.node.poll_drain_end(drain, now);
+    let message = Request::Get {
+        batch,
+        max_wait: Duration::MAX,
+        is_probed: false,
+        redirection: Redirection::Forbidden,
+    };
+    let frame = Frame { request_id: seconds + 1, message, payload_bytes: 0 };
     let action = thread.session.handle_request(frame, Duration::ZERO, now).unwrap();
     let Action::Respond(Response { reply: Reply::Admitted { admissions, .. }, .. }) = action else {
         panic!("expected admissions, not {action:?}")
@@ -290,6 +313,24 @@ fn admit_get_during_drain(seconds: u64) -> Vec<Admission> {
 fn draining_node_refuses_reads_only_while_its_moves_need_the_link() {
     for (seconds, expected) in [(19, Admission::Queued), (30, Admission::Refused), (50, Admission::Queued)] {
         assert_eq!(admit_get_during_drain(seconds), [expected], "at {seconds} s");
+    }
+}
+
+#[test]
+fn draining_node_plans_its_link_with_the_sizes_of_its_own_blocks() {
+    let namespace = create_namespace("large", 64 << 10);
+    let batch = Batch { namespace, timeout: Duration::from_secs(8), ..create_batch() };
+    assert_eq!(poll_drain_and_get(&mut start_drain(Some(64 << 10)), batch, 0), [Admission::Queued]);
+}
+
+#[test]
+fn late_drain_refuses_reads_only_while_its_link_is_busy() {
+    let mut drain = start_drain(None);
+    for (seconds, sent_bytes, expected) in
+        [(41, 0, Admission::Refused), (42, 30_000, Admission::Refused), (43, 400, Admission::Queued)]
+    {
+        drain.0.session.node.metrics().counters.sent_bytes.inc_by(sent_bytes);
+        assert_eq!(poll_drain_and_get(&mut drain, create_batch(), seconds), [expected], "at {seconds} s");
     }
 }
 

@@ -143,6 +143,11 @@ impl BlockStore {
         }
     }
 
+    /// Returns the memory of the copy, or 0 if memory lacks it.
+    pub(crate) fn get_footprint(&self, handle: BlockHandle) -> usize {
+        self.state.lock().find_copy(handle).map_or(0, |block| block.partition.footprint)
+    }
+
     /// Returns the number of entries in the disk tier.
     pub(crate) fn count_disk_entries(&self) -> usize {
         self.context.disk().map_or(0, |disk| disk.lock().count_entries())
