@@ -89,6 +89,18 @@ pub struct BlockInfo {
     pub position: u32,
 }
 
+/// What a target has answered to the offer of a block. No checkpoint has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Confirmation {
+    /// The record may be the only copy.
+    #[default]
+    None,
+    /// The target has the block, but perhaps only in memory, or knows that it is purged.
+    Held,
+    /// The target has a record, so this one is a *duplicate*.
+    Written,
+}
+
 /// A tenant's limits at the time of one call. The default has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TenantLimits {

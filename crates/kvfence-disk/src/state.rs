@@ -37,7 +37,6 @@ mod writes;
 
 pub use admission::{AdmissionMode, WriteCause};
 pub use config::{Config, ConfigError, ENTRY_BYTES, MAX_DRIVE_COUNT, PARTITION_BYTES};
-pub use confirmations::Confirmation;
 pub use disk_state::{DiskState, Probe};
 pub use ended_copies::{EndCause, EndedCopy};
 pub use forecast::{MoveForecast, RecordState};

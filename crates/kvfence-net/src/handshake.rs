@@ -14,6 +14,7 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 
 use crate::arrival::TimestampedReader;
+use crate::capabilities::Capabilities;
 use crate::credential::Credential;
 use crate::dial::try_addresses;
 use crate::low_water_mark::LowWaterMark;
@@ -55,22 +56,6 @@ pub enum Role {
     Client,
     /// Another node. With `Rights::Member`, it is accepted above the connection limit.
     Node,
-}
-
-/// A set of optional protocol features, one bit each, with which a later release can share a ring with this one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Capabilities(pub u64);
-
-impl Capabilities {
-    /// The sender of a move understands the decisions `Written`, `Unwritten` and `Later`.
-    pub const WRITE_RECEIPTS: Self = Self(1);
-    /// The features of this build.
-    pub const SUPPORTED: Self = Self::WRITE_RECEIPTS;
-
-    /// Whether the set has each feature of `other`.
-    pub fn contains(self, other: Self) -> bool {
-        self.0 & other.0 == other.0
-    }
 }
 
 const UNEXPECTED_MESSAGE: NetError = NetError::Protocol("unexpected handshake message");

@@ -1,6 +1,7 @@
 //! Framed, authenticated connections, and the threads that drive them.
 
 mod arrival;
+mod capabilities;
 mod certificate_check;
 mod certificate_selection;
 pub mod clock;
@@ -33,11 +34,12 @@ mod token_file;
 mod watched;
 mod workers;
 
+pub use capabilities::Capabilities;
 pub use certificate_check::CertificateCheck;
 pub use credential::Credential;
 pub use dial::connect_stream;
 pub use error::{HandshakeRefusal, NetError};
-pub use handshake::{Capabilities, Handshake, Role, accept, connect, refuse};
+pub use handshake::{Handshake, Role, accept, connect, refuse};
 pub use receiver::{Frame, Receiver};
 pub use resolver::resolve_address;
 pub use revocation::Access;

@@ -3,19 +3,7 @@
 use kvfence_core::eviction::BlockId;
 
 use super::disk_state::DiskState;
-use crate::block::TenantLimits;
-
-/// What a target has answered to the offer of a block. No checkpoint has it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Confirmation {
-    /// The record may be the only copy.
-    #[default]
-    None,
-    /// The target has the block, but perhaps only in memory, or knows that it is purged.
-    Held,
-    /// The target has a record, so this one is a *duplicate*.
-    Written,
-}
+use crate::block::{Confirmation, TenantLimits};
 
 impl DiskState {
     /// Sets the confirmation of the entry with `id`, written or not.

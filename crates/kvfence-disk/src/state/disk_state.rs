@@ -10,7 +10,6 @@ use kvfence_core::time::Timestamp;
 
 use super::admission::{Admission, AdmissionMode};
 use super::config::{Config, ConfigError, ENTRY_BYTES, PARTITION_BYTES};
-use super::confirmations::Confirmation;
 use super::drive::Drive;
 use super::ended_copies::{EndCause, EndedCopy};
 use super::health::DriveHealth;
@@ -18,7 +17,7 @@ use super::index::{Index, Stage};
 use super::retention::Retention;
 use super::secrets::KeyMemory;
 use super::statistics::{Counters, TenantUsage};
-use crate::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
+use crate::block::{AgeOrigin, BlockInfo, BlockName, Confirmation, TenantLimits};
 
 /// The most entries that one call removes, so that the caller's lock is held for a bounded time.
 pub(super) const MAX_REMOVALS_PER_CALL: usize = 512;

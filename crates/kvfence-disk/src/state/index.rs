@@ -12,10 +12,9 @@ use kvfence_core::keys::BlockKey;
 use slab::Slab;
 
 use super::config::{Config, ENTRY_BYTES, PARTITION_BYTES};
-use super::confirmations::Confirmation;
 use super::secrets::{KeyMemory, SecretSlab};
 use super::statistics::TenantUsage;
-use crate::block::{AgeOrigin, BlockInfo, BlockName, IdHasher};
+use crate::block::{AgeOrigin, BlockInfo, BlockName, Confirmation, IdHasher};
 use crate::layout::compute_record_bytes;
 
 /// The shards are resized separately, which bounds the time of one insertion.

@@ -8,12 +8,11 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use serde::{Deserialize, Serialize};
 
-use super::confirmations::Confirmation;
 use super::disk_state::DiskState;
 use super::index::Stage;
 use super::log::Log;
 use super::secrets::RecordSecret;
-use crate::block::{AgeOrigin, BlockInfo, BlockName};
+use crate::block::{AgeOrigin, BlockInfo, BlockName, Confirmation};
 use crate::layout::DriveLayout;
 
 /// The progress of an export. The default is its start.

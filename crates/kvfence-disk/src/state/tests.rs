@@ -18,7 +18,7 @@ use kvfence_core::time::Timestamp;
 
 use super::secrets::SECRET_BYTES;
 use super::*;
-use crate::block::{AgeOrigin, BlockInfo, BlockName, TenantLimits};
+use crate::block::{AgeOrigin, BlockInfo, BlockName, Confirmation, TenantLimits};
 use crate::layout::{DriveLayout, SECTOR_BYTES};
 
 const BLOCK_BYTES: u64 = SECTOR_BYTES as u64;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kvfence_core::message::moves::{Decision, Offer, OfferedBlock, Receipt};
 use kvfence_core::ring::{Epoch, Member, MemberState};
 use kvfence_core::time::Timestamp;
-use kvfence_disk::state::Confirmation;
+use kvfence_disk::block::Confirmation;
 
 use super::MoveCounters;
 use super::queue::{DiskQueueId, Entry, EntryKind, EntryQueue};

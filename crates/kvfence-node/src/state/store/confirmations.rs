@@ -3,7 +3,8 @@
 use kvfence_core::message::CommitId;
 use kvfence_core::message::moves::OfferedBlock;
 use kvfence_core::time::Timestamp;
-use kvfence_disk::state::{Confirmation, MoveForecast, RecordState, WriteCause};
+use kvfence_disk::block::Confirmation;
+use kvfence_disk::state::{MoveForecast, RecordState, WriteCause};
 
 use super::block::BlockHandle;
 use super::block_store::{BlockStore, State};

@@ -13,7 +13,8 @@ use kvfence_core::message::Refusal;
 use kvfence_core::message::moves::OfferedBlock;
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
-use kvfence_disk::state::{Confirmation, ListedBlock, MoveForecast};
+use kvfence_disk::block::Confirmation;
+use kvfence_disk::state::{ListedBlock, MoveForecast};
 use parking_lot::MutexGuard;
 
 use super::age::AgeOrigin;
