@@ -1,4 +1,4 @@
-//! Runs the C++ example and `api.c` against real nodes.
+//! Runs the C++ example, `api.c` and `process.c` against real nodes.
 
 mod common;
 
@@ -76,4 +76,36 @@ fn c_program_passes_with_the_static_library_and_derives_the_golden_keys() {
         Vec::from_iter(output.lines()),
         Vec::from_iter(golden_lines.filter(|line| line.contains(" key: ")))
     );
+}
+
+fn run_process_scenario(scenario: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let executable = directory.path().join("process");
+    let mut compiler = create_compiler("cc", "c99");
+    compiler.args(["tests/process.c", "-o"]).arg(&executable);
+    expect_success(compiler.arg("-L").arg(get_library_directory()).arg("-lkvfence_c"));
+    let cluster = LocalCluster::start(create_cluster_config()).unwrap();
+    let mut program = Command::new(executable);
+    program.env("LD_LIBRARY_PATH", get_library_directory()).env("KVFENCE_HOST_CACHE", "16MiB");
+    program.env("KVFENCE_HOST_CACHE_DIRECTORY", directory.path().join("cache"));
+    expect_success(program.arg(scenario).arg(cluster.get_seeds().join(",")));
+}
+
+#[test]
+fn client_of_a_daemon_reads_none_of_its_other_descriptors() {
+    run_process_scenario("daemon");
+}
+
+#[test]
+fn client_works_in_an_exit_handler() {
+    run_process_scenario("atexit");
+}
+
+/// Cargo unifies features, so any crate of a build could give tokio's process-wide socket pair to the library.
+#[test]
+fn no_crate_of_the_workspace_enables_signals_in_tokio() {
+    let mut command = Command::new(env!("CARGO"));
+    command.args("tree --offline --workspace --invert tokio --depth 0 --format {f}".split(' '));
+    let features = expect_success(&mut command);
+    assert!(features.contains("net") && !features.contains("signal"), "{features}");
 }

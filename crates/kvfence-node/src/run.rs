@@ -14,7 +14,6 @@ use kvfence_net::{
 };
 use serde::Serialize;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::arena::Arena;
 use crate::config::flags::NodeConfig;
@@ -59,7 +58,7 @@ pub async fn run_reloadable_node(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     // Log rotation and reload commands send SIGHUP, which would otherwise end the process.
-    let _hangups = signal(SignalKind::hangup())?;
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
     let policies = config.policies.collect_policies()?;
     config.resolve_listen_address();
     let security_files = SecurityFiles::load(&config.resolve_server_name())?;

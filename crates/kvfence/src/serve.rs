@@ -6,7 +6,6 @@ use anyhow::{Result, bail, ensure};
 use kvfence_core::credential::TokenId;
 use kvfence_local::CoordinatorAnnouncement;
 use kvfence_node::{NodeConfig, SecurityFiles, SecurityOptions};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
 use crate::output::print_json;
@@ -86,7 +85,7 @@ pub async fn run_node(config: NodeConfig, parse_config: fn() -> Result<NodeConfi
 pub async fn run_coordinator(options: CoordinatorConfig) -> Result<()> {
     let mut signals = StopSignals::install()?;
     // As for a node, SIGHUP does not end the process.
-    let _hangups = signal(SignalKind::hangup())?;
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
     let security_files = SecurityFiles::load(&options.security)?;
     let security = security_files.get_security();
     let listener = kvfence_net::bind_listener(&options.listen, &security)?;

@@ -7,11 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
+use futures_util::StreamExt;
 use kvfence_core::limits::MAX_MEMBER_COUNT;
 use kvfence_local::{ClusterConfig, LocalCluster, NodeAnnouncement};
 use kvfence_node::{DiskFile, SecurityOptions};
 use serde::Serialize;
-use tokio::signal::unix::{SignalKind, signal};
+use signal_hook::consts::SIGCHLD;
+use signal_hook_tokio::Signals;
 
 use crate::output::{print_json, print_line, print_table};
 use crate::signals::StopSignals;
@@ -173,7 +175,7 @@ fn announce_cluster(cluster: &LocalCluster, as_json: bool) -> Result<()> {
 
 /// Reaps and logs each process that exits. Returns only on an error.
 async fn report_exits(cluster: &mut LocalCluster) -> Result<()> {
-    let mut child_signals = signal(SignalKind::child())?;
+    let mut child_signals = Signals::new([SIGCHLD])?;
     let nodes = cluster.nodes.iter_mut().map(|node| (node.name.as_str(), &mut node.process));
     let coordinator =
         cluster.coordinator.iter_mut().map(|coordinator| ("coordinator", &mut coordinator.process));
@@ -186,15 +188,15 @@ async fn report_exits(cluster: &mut LocalCluster) -> Result<()> {
             }
             _ => true,
         });
-        child_signals.recv().await;
+        child_signals.next().await;
     }
 }
 
 async fn wait_for_node_exits(cluster: &mut LocalCluster) -> Result<()> {
-    let mut child_signals = signal(SignalKind::child())?;
+    let mut child_signals = Signals::new([SIGCHLD])?;
     for node in &mut cluster.nodes {
         while node.process.get_exit_status()?.is_none() {
-            child_signals.recv().await;
+            child_signals.next().await;
         }
     }
     Ok(())

@@ -1,0 +1,83 @@
+// Tests the library in the life cycle of a process. Usage: process SCENARIO SEEDS.
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "kvfence.h"
+
+#define STRING(text) ((KvfenceString){text, sizeof text - 1})
+#define CHECK(condition) ((condition) ? (void)0 : fail_test(#condition, __LINE__))
+#define PAIR_COUNT 8
+
+static const char *seeds;
+
+static void fail_test(const char *text, int line) {
+    fprintf(stderr, "process.c:%d: %s\n", line, text);
+    _exit(1);
+}
+
+// Returns a client that has stored and restored a block.
+static KvfenceClient *use_client(void) {
+    KvfenceClientOptions options = {.size = sizeof options, .seeds = seeds, .stall_timeout_us = 30000000};
+    KvfenceIdentityOptions fields = {sizeof fields, STRING("acme"), STRING("v1"), STRING("fp8"), 1, 64, NULL, 0};
+    KvfenceCallOptions call_options = {sizeof call_options, 30000000, 0};
+    KvfenceClient *client;
+    KvfenceIdentity *identity;
+    KvfenceKeys *keys;
+    KvfenceOutcome *outcome;
+    uint32_t token = 1;
+    uint8_t state[64] = {0};
+    CHECK(!kvfence_client_create(&options, &client));
+    CHECK(!kvfence_identity_create(&fields, &identity));
+    CHECK(!kvfence_keys_derive(identity, &token, 1, NULL, 0, &keys));
+    CHECK(!kvfence_store(client, keys, state, sizeof state, &call_options, &outcome));
+    kvfence_outcome_free(outcome);
+    CHECK(!kvfence_restore(client, keys, state, sizeof state, &call_options, &outcome));
+    CHECK(kvfence_outcome_get_prefix_blocks(outcome) == 1);
+    kvfence_outcome_free(outcome);
+    kvfence_keys_free(keys);
+    kvfence_identity_free(identity);
+    return client;
+}
+
+static void use_and_free_client(void) { kvfence_client_free(use_client()); }
+
+// Closes all descriptors as a daemon does, and checks that a new client leaves their successors alone.
+static void test_daemon(void) {
+    use_and_free_client();
+    pid_t child = fork();
+    if (child == 0) {
+        int descriptors[2 * PAIR_COUNT];
+        char message[8];
+        alarm(60);
+        for (int descriptor = 3; descriptor < 1024; descriptor++) close(descriptor);
+        for (int index = 0; index < PAIR_COUNT; index++) {
+            CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors + 2 * index) == 0);
+        }
+        for (int index = 0; index < 2 * PAIR_COUNT; index++) CHECK(write(descriptors[index], "request", 8) == 8);
+        use_client();
+        for (int index = 0; index < 2 * PAIR_COUNT; index++) CHECK(read(descriptors[index], message, 8) == 8);
+        _exit(0);
+    }
+    int exit_status;
+    CHECK(waitpid(child, &exit_status, 0) == child && exit_status == 0);
+}
+
+int main(int argument_count, char **arguments) {
+    CHECK(argument_count == 3);
+    alarm(120);
+    seeds = arguments[2];
+    if (strcmp(arguments[1], "daemon") == 0) {
+        test_daemon();
+    } else {
+        CHECK(strcmp(arguments[1], "atexit") == 0);
+        // The handler runs after the destructors of this thread's thread-local storage.
+        use_and_free_client();
+        atexit(use_and_free_client);
+    }
+    return 0;
+}
