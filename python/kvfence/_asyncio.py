@@ -19,7 +19,7 @@ class _Dispatcher:
         self._loop = loop
         self._queue = CompletionQueue()
         self._futures: dict[Handle, list[asyncio.Future[None]]] = {}
-        self._process_id = os.getpid()
+        self.is_inherited = False
         self._has_timer = False
         loop.add_reader(self._queue.fileno(), self._resolve_futures)
 
@@ -32,8 +32,7 @@ class _Dispatcher:
 
     def _start_timer(self) -> None:
         if self._futures and not self._has_timer:
-            is_child = os.getpid() != self._process_id
-            interval = _CHILD_POLL_INTERVAL_SECONDS if is_child else _PARENT_POLL_INTERVAL_SECONDS
+            interval = _CHILD_POLL_INTERVAL_SECONDS if self.is_inherited else _PARENT_POLL_INTERVAL_SECONDS
             self._loop.call_later(interval, self._poll_queue)
             self._has_timer = True
 
@@ -51,6 +50,14 @@ class _Dispatcher:
 
 # Keyed by `id(loop)`. The loop's reader keeps its dispatcher alive, and the dispatcher keeps the id in use.
 _dispatchers: WeakValueDictionary[int, _Dispatcher] = WeakValueDictionary()
+
+
+def _mark_inherited_dispatchers() -> None:
+    for dispatcher in _dispatchers.values():
+        dispatcher.is_inherited = True
+
+
+os.register_at_fork(after_in_child=_mark_inherited_dispatchers)
 
 
 def suspend_task(handle: Handle) -> object:

@@ -1,3 +1,4 @@
+import os
 import uuid
 from collections.abc import Iterator
 
@@ -6,6 +7,9 @@ from support import BLOCK_BYTES, ProxiedNode, start_proxied_node
 
 import kvfence
 from kvfence.testing import LocalCluster
+
+# The client contains its own panics, so no test would notice them.
+os.environ["KVFENCE_ABORT_ON_PANIC"] = "1"
 
 
 @pytest.fixture(scope="session")

@@ -127,6 +127,14 @@ def test_restore_into_millions_of_segments_meets_its_deadline():
         assert 0.49 <= time.monotonic() - started_at <= 0.5 + DEADLINE_ALLOWANCE
 
 
+def test_background_store_copies_millions_of_segments(client, tenant):
+    page_ids = random.Random(1).sample(range(65536), 65536)
+    regions = kvfence.Regions([random.Random(index).randbytes(len(page_ids)) for index in range(128)])
+    keys = kvfence.Identity(tenant, "v1", "layout").derive_keys(range(256 * 4))
+    segments = regions.select_pages(page_ids, 1)
+    assert client.submit_background_store(keys, segments, 20).result().prefix_blocks == len(keys)
+
+
 def test_log_thread_accepts_a_join_with_a_timeout():
     check_program(f"""{SILENT_SEED}
 import threading

@@ -172,22 +172,54 @@ if {has_child} and os.fork():
         assert (result.returncode, result.stderr) == (0, "")
 
 
-def test_exit_while_a_daemon_thread_reads_a_python_sequence() -> None:
-    source = """
-import collections, threading, time, kvfence
-is_reading = threading.Event()
-class Tokens(collections.UserList):
-    def __getitem__(self, index):
-        is_reading.set()
-        while True:
-            time.sleep(0.001)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "identity.derive_keys(Sequence([1]))",
+        "identity.derive_keys([1], Mapping({0: b''}))",
+        "identity.derive_keys_from_hashes(Sequence([1]), from_first_block=True)",
+        "kvfence.Identity('acme', 'v1', 'layout', extras=Mapping(name='value'))",
+        "kvfence.Client(Sequence([1]))",
+        "client.lookup(Sequence([1]))",
+        "client.lookup(keys, Number())",
+        "keys[Number():]",
+        "handles.pop().result()",
+        "handles.clear()",
+        "client.close()",
+        "client.lookup(keys, 0); Garbage(); gc.set_threshold(1); client.__getnewargs_ex__()",
+    ],
+)
+def test_exit_while_a_daemon_thread_runs_python_code_inside_a_call(statement: str) -> None:
+    source = f"""
+import collections, gc, threading, time, kvfence
+is_blocked = threading.Event()
+def block(*_):
+    is_blocked.set()
+    while True:
+        time.sleep(0.001)
+class Sequence(collections.UserList):
+    __getitem__ = block
+class Mapping(collections.UserDict):
+    __getitem__ = block
+class Number:
+    __index__ = __float__ = block
+class Buffer(bytearray):
+    __del__ = block
+class Garbage:
+    __del__ = block
+    def __init__(self):
+        self.cycle = self
 class SlowExit:
     def __del__(self, sleep=time.sleep):
         sleep(0.2)
 time.slow_exit = SlowExit()
-identity = kvfence.Identity("acme", "v1", "layout")
-threading.Thread(target=identity.derive_keys, args=[Tokens([1])], daemon=True).start()
-is_reading.wait()
+identity = kvfence.Identity("acme", "v1", "layout", 1, 64)
+client, keys = kvfence.Client(["127.0.0.1:1"]), identity.derive_keys([1])
+handles = [client.submit_restore(keys, Buffer(64), 0)]
+def run_statement():
+    {statement}
+threading.Thread(target=run_statement, daemon=True).start()
+is_blocked.wait()
 """
     result = run_python(source)
     assert result.returncode == 0, result.stderr

@@ -15,8 +15,8 @@
 // Every call ends within 50 ms of its deadline.
 //
 // Threads: any threads may use a handle at the same time, for example one to wait and one to cancel. Only its `_free`
-// function must not overlap with another use. There is no thread-local state. Do not call the library from a signal
-// handler, and do not unload it with `dlclose`.
+// function must not overlap with another use. No handle or error belongs to a thread. A calling thread needs a stack of
+// 64 KiB. Exit handlers may call the library, but signal handlers may not. Do not unload it with `dlclose`.
 //
 // Fork: the parent is not affected. In the child, inherited clients and calls give `KVFENCE_ERROR_FORKED`, and freeing
 // them does nothing; create a new client. Identities, keys and outcomes stay valid. No other thread may be inside a

@@ -1,9 +1,14 @@
 // Tests the library in the life cycle of a process. Usage: process SCENARIO SEEDS.
 #define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <pthread.h>
+#include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,6 +19,23 @@
 #define PAIR_COUNT 8
 
 static const char *seeds;
+static pid_t fixed_process_id;
+static sem_t lookup_starts;
+
+// Replaces the C library's function, to give a child the id of its parent.
+pid_t getpid(void) { return fixed_process_id ? fixed_process_id : (pid_t)syscall(SYS_getpid); }
+
+// Replaces the C library's function, which holds its locks for a much shorter time.
+int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints, struct addrinfo **result) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    int (*original)(const char *, const char *, const struct addrinfo *, struct addrinfo **);
+    *(void **)&original = dlsym(RTLD_NEXT, "getaddrinfo");
+    pthread_mutex_lock(&lock);
+    sem_post(&lookup_starts);
+    usleep(100000);
+    pthread_mutex_unlock(&lock);
+    return original(name, service, hints, result);
+}
 
 static void fail_test(const char *text, int line) {
     fprintf(stderr, "process.c:%d: %s\n", line, text);
@@ -46,14 +68,24 @@ static KvfenceClient *use_client(void) {
 
 static void use_and_free_client(void) { kvfence_client_free(use_client()); }
 
+// Returns 1 in the child, and 0 in the parent once the child has succeeded.
+static int fork_and_wait(void) {
+    int exit_status;
+    pid_t child = fork();
+    if (child == 0) {
+        alarm(30);
+        return 1;
+    }
+    CHECK(waitpid(child, &exit_status, 0) == child && exit_status == 0);
+    return 0;
+}
+
 // Closes all descriptors as a daemon does, and checks that a new client leaves their successors alone.
 static void test_daemon(void) {
     use_and_free_client();
-    pid_t child = fork();
-    if (child == 0) {
+    if (fork_and_wait()) {
         int descriptors[2 * PAIR_COUNT];
         char message[8];
-        alarm(60);
         for (int descriptor = 3; descriptor < 1024; descriptor++) close(descriptor);
         for (int index = 0; index < PAIR_COUNT; index++) {
             CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors + 2 * index) == 0);
@@ -63,16 +95,33 @@ static void test_daemon(void) {
         for (int index = 0; index < 2 * PAIR_COUNT; index++) CHECK(read(descriptors[index], message, 8) == 8);
         _exit(0);
     }
-    int exit_status;
-    CHECK(waitpid(child, &exit_status, 0) == child && exit_status == 0);
+}
+
+static void test_fork_during_lookup(void) {
+    KvfenceClientOptions options = {.size = sizeof options, .seeds = "localhost:1"};
+    KvfenceClient *client;
+    struct addrinfo *addresses;
+    CHECK(!kvfence_client_create(&options, &client) && sem_wait(&lookup_starts) == 0);
+    if (fork_and_wait()) _exit(getaddrinfo("localhost", NULL, NULL, &addresses) != 0);
+}
+
+static void test_reused_process_id(void) {
+    fixed_process_id = getpid();
+    KvfenceClient *client = use_client();
+    if (fork_and_wait()) _exit(kvfence_error_get_code(kvfence_client_close(client)) != KVFENCE_ERROR_FORKED);
 }
 
 int main(int argument_count, char **arguments) {
     CHECK(argument_count == 3);
     alarm(120);
     seeds = arguments[2];
+    sem_init(&lookup_starts, 0, 0);
     if (strcmp(arguments[1], "daemon") == 0) {
         test_daemon();
+    } else if (strcmp(arguments[1], "lookup") == 0) {
+        test_fork_during_lookup();
+    } else if (strcmp(arguments[1], "process-id") == 0) {
+        test_reused_process_id();
     } else {
         CHECK(strcmp(arguments[1], "atexit") == 0);
         // The handler runs after the destructors of this thread's thread-local storage.

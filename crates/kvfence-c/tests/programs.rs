@@ -83,7 +83,7 @@ fn run_process_scenario(scenario: &str) {
     let executable = directory.path().join("process");
     let mut compiler = create_compiler("cc", "c99");
     compiler.args(["tests/process.c", "-o"]).arg(&executable);
-    expect_success(compiler.arg("-L").arg(get_library_directory()).arg("-lkvfence_c"));
+    expect_success(compiler.arg("-L").arg(get_library_directory()).args(["-lkvfence_c", "-pthread", "-ldl"]));
     let cluster = LocalCluster::start(create_cluster_config()).unwrap();
     let mut program = Command::new(executable);
     program.env("LD_LIBRARY_PATH", get_library_directory()).env("KVFENCE_HOST_CACHE", "16MiB");
@@ -94,6 +94,16 @@ fn run_process_scenario(scenario: &str) {
 #[test]
 fn client_of_a_daemon_reads_none_of_its_other_descriptors() {
     run_process_scenario("daemon");
+}
+
+#[test]
+fn child_that_is_forked_during_a_name_lookup_resolves_names() {
+    run_process_scenario("lookup");
+}
+
+#[test]
+fn child_with_the_process_id_of_its_parent_detects_the_fork() {
+    run_process_scenario("process-id");
 }
 
 #[test]

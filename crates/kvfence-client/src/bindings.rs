@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use kvfence_net::fork::get_process_key;
+
 /// The longest timeout that a binding accepts.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 /// The largest `thread_count` that a binding accepts.
@@ -35,7 +37,7 @@ pub fn find_overlap(ranges: impl Iterator<Item = Range<usize>>) -> Option<usize>
 /// A forked child inherits the value's memory and descriptors but not the threads that serve it. Its
 /// locks may be held forever, and its sockets and epoll instances are shared with the parent.
 pub struct ProcessLocal<T> {
-    process_id: u32,
+    process_key: u64,
     /// `None` only during `drop`.
     value: Option<T>,
 }
@@ -43,12 +45,12 @@ pub struct ProcessLocal<T> {
 impl<T> ProcessLocal<T> {
     /// Binds `value` to the current process.
     pub fn new(value: T) -> Self {
-        Self { process_id: std::process::id(), value: Some(value) }
+        Self { process_key: get_process_key(), value: Some(value) }
     }
 
     /// Returns the value, or `None` in a forked child.
     pub fn get(&self) -> Option<&T> {
-        self.value.as_ref().filter(|_| self.process_id == std::process::id())
+        self.value.as_ref().filter(|_| self.process_key == get_process_key())
     }
 }
 

@@ -35,6 +35,7 @@ mod log;
 mod memory;
 pub mod metrics;
 mod outcome;
+mod panics;
 mod pending;
 mod runtime;
 // Public for the simulation, without any promise of stability.

@@ -21,6 +21,7 @@ pub struct Runtime {
 impl Runtime {
     /// Starts `thread_count` I/O threads; by default one for each core, at most 32.
     pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
+        crate::panics::install_panic_hook();
         let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
         let control = WorkerPool::new("kvfence-control", 3)?;
         control.get_handle(1).spawn(async { request_short_time_slice() });

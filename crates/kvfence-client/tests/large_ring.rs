@@ -8,7 +8,7 @@ use std::time::Duration;
 use kvfence_client::state::{
     Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, Settings, State, TICK,
 };
-use kvfence_client::{Identity, Member, Operation, Reason, Ring};
+use kvfence_client::{HashOrder, Identity, Member, Operation, Reason, Ring};
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::location::Placement;
 use kvfence_core::message::{
@@ -495,4 +495,26 @@ fn long_call_whose_blocks_fail_without_a_request_takes_several_events() {
         });
         assert_eq!((timeout_count, state.is_drained()), (Some(2), true), "{operation:?}");
     }
+}
+
+#[test]
+fn overload_fails_an_unordered_store_beyond_its_horizon() {
+    let mut state = create_state_with_ring();
+    let identity = Identity::builder("acme", "m", "l").block_tokens(1).block_bytes(1).build().unwrap();
+    let hashes = Vec::from_iter((0..6000_u32).map(|index| index.to_le_bytes().repeat(8)));
+    let keys = identity.derive_keys_from_hashes(&hashes, HashOrder::Unknown).unwrap();
+    state.handle_call(NOW, CallRequest { operation: Operation::Store, keys, ..create_lookup(0) });
+    let outcome = loop {
+        match state.poll_action().expect("the store ends without a timeout") {
+            Action::Connect { connection, .. } => state.handle_connected(NOW, connection),
+            Action::Send { connection, request_id, request: Request::Reserve(_) } => {
+                let (ring_version, reply) =
+                    (state.get_ring().version, Reply::Rejected(Rejection::Overloaded));
+                state.handle_response(NOW, connection, request_id, Response { ring_version, reply });
+            }
+            Action::Finish { outcome, .. } => break outcome,
+            _ => {}
+        }
+    };
+    assert!(outcome.blocks.iter().all(|block| block.reason == Reason::Overloaded));
 }

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
 use kvfence_core::identity::Namespace;
+use kvfence_net::fork::get_fork_depth;
 use kvfence_net::sync::{Mutex, RwLock};
 
 use crate::backlog::{Backlog, Job};
@@ -52,7 +53,7 @@ pub(crate) struct Directory {
     /// Whether an insertion has asked for a file or for memory since the last round of allocation.
     pub(crate) needs_growth: AtomicBool,
     /// Detects a fork without a system call.
-    fork_guard: forkguard::Guard,
+    fork_depth: u32,
     pub(crate) maintenance_thread: OnceLock<Thread>,
 }
 
@@ -66,14 +67,14 @@ impl Directory {
             settings,
             tables: RwLock::default(),
             requested_files: Mutex::default(),
-            fork_guard: forkguard::new(),
+            fork_depth: get_fork_depth(),
             maintenance_thread: OnceLock::new(),
         }
     }
 
     /// Whether this is a forked child's copy, which has no thread, and may have locked mutexes and reused descriptors.
     pub(crate) fn is_inherited(&self) -> bool {
-        self.fork_guard.clone().detected_fork()
+        self.fork_depth != get_fork_depth()
     }
 
     pub(crate) fn find_table(&self, cluster_name: &str, format: SlotFormat) -> Option<Arc<Table>> {

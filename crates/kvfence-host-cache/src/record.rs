@@ -38,10 +38,13 @@ pub(crate) fn hash_namespace(namespace: &Namespace) -> u64 {
     thread_local! {
         static LAST_HASH: RefCell<Option<(Namespace, u64)>> = const { RefCell::new(None) };
     }
-    LAST_HASH.with_borrow_mut(|last| {
+    let hash = LAST_HASH.try_with(|last| {
+        let mut last = last.borrow_mut();
         last.take_if(|(last_namespace, _)| last_namespace != namespace);
         last.get_or_insert_with(|| (namespace.clone(), compute_namespace_hash(namespace))).1
-    })
+    });
+    // An exit handler runs after the destructors of its thread's storage.
+    hash.unwrap_or_else(|_| compute_namespace_hash(namespace))
 }
 
 /// The key, the epoch and the namespace of a copy.

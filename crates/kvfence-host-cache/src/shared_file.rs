@@ -9,11 +9,11 @@ use std::ops::Range;
 use std::os::fd::IntoRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::process;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use kvfence_net::fork::get_process_key;
 use kvfence_net::sync::Mutex;
 use rustix::process::{Resource, getrlimit};
 
@@ -31,14 +31,14 @@ static DESCRIPTOR_COUNT: AtomicU64 = AtomicU64::new(0);
 /// A descriptor that stays open.
 struct Descriptor {
     file: Option<File>,
-    process_id: u32,
+    process_key: u64,
 }
 
 impl Drop for Descriptor {
     fn drop(&mut self) {
         DESCRIPTOR_COUNT.fetch_sub(1, Relaxed);
         // A forked child may have closed the descriptor and reused its number.
-        if self.process_id != process::id() {
+        if self.process_key != get_process_key() {
             _ = self.file.take().map(File::into_raw_fd);
         }
     }
@@ -69,7 +69,7 @@ impl SharedFile {
             && let Ok(file) = self.open()
         {
             DESCRIPTOR_COUNT.fetch_add(1, Relaxed);
-            _ = self.descriptor.set(Descriptor { file: Some(file), process_id: process::id() });
+            _ = self.descriptor.set(Descriptor { file: Some(file), process_key: get_process_key() });
         }
     }
 
@@ -133,12 +133,12 @@ mod tests {
 
     #[test]
     fn only_the_process_that_opened_a_descriptor_closes_it() {
-        for (process_id, expects_open) in [(process::id(), false), (process::id() + 1, true)] {
+        for (process_key, expects_open) in [(get_process_key(), false), (get_process_key() + 1, true)] {
             let temporary_file = tempfile::NamedTempFile::new().unwrap();
             let file = temporary_file.reopen().unwrap();
             let link = format!("/proc/self/fd/{}", file.as_raw_fd());
             DESCRIPTOR_COUNT.fetch_add(1, Relaxed);
-            drop(Descriptor { file: Some(file), process_id });
+            drop(Descriptor { file: Some(file), process_key });
             assert_eq!(
                 std::fs::read_link(link).is_ok_and(|path| path == temporary_file.path()),
                 expects_open

@@ -11,6 +11,7 @@ mod dial;
 mod error;
 #[cfg(target_arch = "x86_64")]
 mod fold;
+pub mod fork;
 mod handshake;
 mod low_water_mark;
 pub mod machine_memory;

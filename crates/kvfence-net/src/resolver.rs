@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
+
+use crate::fork::{ProcessCell, begin_lookup};
 
 /// How long after a lookup's start callers prefer waiting for it to the previous answer.
 const FRESH_ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
@@ -34,7 +35,6 @@ struct NameState {
 }
 
 struct Resolver {
-    process_id: u32,
     lookup: Box<Lookup>,
     names: Mutex<HashMap<String, watch::Sender<NameState>>>,
     thread_count: AtomicUsize,
@@ -48,26 +48,20 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     }
 }
 
-/// A forked child has none of the parent's lookup threads, and the parent's locks may be held forever.
+/// A forked child has none of the parent's lookup threads.
 fn get_process_resolver() -> Arc<Resolver> {
-    static RESOLVER: ArcSwapOption<Resolver> = ArcSwapOption::const_empty();
-    loop {
-        let current = RESOLVER.load_full();
-        if let Some(resolver) = current.as_ref().filter(|resolver| resolver.process_id == std::process::id())
-        {
-            return resolver.clone();
-        }
-        let resolver = Resolver::new(|address| Ok(address.to_socket_addrs()?.collect()));
-        RESOLVER.compare_and_swap(&current, Some(resolver));
-        // Dropping the parent's resolver would wake the parent's tasks.
-        std::mem::forget(current);
-    }
+    static RESOLVER: ProcessCell<Resolver> = ProcessCell::new();
+    RESOLVER.get_or_create(|| {
+        Resolver::new(|address| {
+            begin_lookup();
+            Ok(address.to_socket_addrs()?.collect())
+        })
+    })
 }
 
 impl Resolver {
     fn new(lookup: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static) -> Arc<Self> {
         Arc::new(Self {
-            process_id: std::process::id(),
             lookup: Box::new(lookup),
             names: Mutex::default(),
             thread_count: AtomicUsize::new(0),

@@ -9,7 +9,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 use std::{fmt, thread};
@@ -66,7 +66,7 @@ struct Shared<T> {
     load: Box<Loader<T>>,
     current: ArcSwap<Snapshot<T>>,
     /// The process in which the polling thread runs, or 0. A forked child starts its own.
-    polling_process_id: AtomicU32,
+    polling_process_key: AtomicU64,
     changed: Notify,
 }
 
@@ -88,7 +88,7 @@ impl<T: Send + Sync + 'static> Watched<T> {
             paths,
             load: Box::new(load),
             current: ArcSwap::from_pointee(snapshot),
-            polling_process_id: AtomicU32::new(0),
+            polling_process_key: AtomicU64::new(0),
             changed: Notify::new(),
         }));
         watched.start_polling(Duration::ZERO)?;
@@ -114,15 +114,15 @@ impl<T: Send + Sync + 'static> Watched<T> {
     }
 
     fn start_polling(&self, reload_timeout: Duration) -> io::Result<()> {
-        let process_id = std::process::id();
-        if self.0.polling_process_id.swap(process_id, Relaxed) == process_id {
+        let process_key = crate::fork::get_process_key();
+        if self.0.polling_process_key.swap(process_key, Relaxed) == process_key {
             return Ok(());
         }
         let shared = Arc::downgrade(&self.0);
         let (reload_sender, reload_receiver) = mpsc::channel();
         let reload_sender = (!reload_timeout.is_zero()).then_some(reload_sender);
         let thread = crate::spawn_thread("kvfence-files", move || run_poller(&shared, reload_sender));
-        thread.inspect_err(|_| self.0.polling_process_id.store(0, Relaxed))?;
+        thread.inspect_err(|_| self.0.polling_process_key.store(0, Relaxed))?;
         _ = reload_receiver.recv_timeout(reload_timeout);
         Ok(())
     }
@@ -230,8 +230,8 @@ mod tests {
         let (fingerprint, value) =
             (compute_fingerprint(&paths), Arc::new(load_number(&paths, None).unwrap()));
         let current = ArcSwap::from_pointee(Snapshot { value, fingerprint, version: 0 });
-        let (load, polling_process_id) = (Box::new(load_number), AtomicU32::new(0));
-        Shared { paths, load, current, polling_process_id, changed: Notify::new() }
+        let (load, polling_process_key) = (Box::new(load_number), AtomicU64::new(0));
+        Shared { paths, load, current, polling_process_key, changed: Notify::new() }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use pyo3::exceptions::{PyNotImplementedError, PyOverflowError, PyTypeError, PyVa
 use pyo3::prelude::*;
 use pyo3::types::{PyByteArray, PyBytes, PyList, PyMemoryView, PySequence, PyString};
 
-use crate::finalization::{call_function, import_module};
+use crate::finalization::{call_function, extract_guarded, guard_thread, import_module};
 
 pub(crate) fn create_value_error(error: impl Display) -> PyErr {
     PyValueError::new_err(error.to_string())
@@ -27,7 +27,7 @@ fn extract_saturating<'a, 'py, T: FromPyObject<'a, 'py>>(
     object: &'a Bound<'py, PyAny>,
     limits: (T, T),
 ) -> PyResult<T> {
-    match object.extract().map_err(Into::<PyErr>::into) {
+    match extract_guarded(object) {
         Err(error) if error.is_instance_of::<PyOverflowError>(object.py()) => {
             let integer = call_function(&import_module(object.py(), "operator")?.getattr("index")?, object)?;
             Ok(if integer.lt(0)? { limits.0 } else { limits.1 })
@@ -67,6 +67,7 @@ pub(crate) fn convert_integer<T: TryFrom<i128>>(name: &str, value: i128) -> PyRe
 
 /// Reads a sequence of `int` or a one-dimensional integer array.
 pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, PyAny>) -> PyResult<Vec<T>> {
+    guard_thread();
     if let Ok(list) = object.cast::<PyList>() {
         return convert_list(name, list);
     }

@@ -20,11 +20,12 @@ use crate::arguments::{
 };
 use crate::background::release_copy;
 use crate::completion::CompletionQueue;
+use crate::finalization::{extract_guarded, guard_thread};
 use crate::handle::{Handle, Submission};
 use crate::handle_registry::HandleRegistry;
 use crate::interrupt::run_interruptibly;
 use crate::keys::{Identity, KeyChain};
-use crate::memory::{Segments, StoreCopy};
+use crate::memory::{CopyCursor, Segments, StoreCopy};
 use crate::outcome::Outcome;
 use crate::process::{ProcessLocal, acquire_lock};
 use crate::session::Session;
@@ -61,6 +62,7 @@ impl CloseFlag {
 impl Client {
     /// Returns this process's session. The first call in a forked child starts one.
     pub(crate) fn get_session(&self) -> PyResult<Arc<Session>> {
+        guard_thread();
         Python::attach(crate::logging::start_forwarding)?;
         let mut guard = acquire_lock(&self.session);
         self.close_flag.check_open()?;
@@ -151,8 +153,11 @@ impl Client {
         };
         let mut bytes = copy.then(|| Vec::with_capacity(expected_bytes));
         let copying = bytes.as_mut().map(|bytes| {
+            let mut cursor = CopyCursor::default();
             run_interruptibly(py, options.timeout.saturating_sub(started_at.elapsed()), |interval| {
-                Ok(py.detach(|| memory.continue_copy(bytes, Instant::now() + interval)).then_some(()))
+                Ok(py
+                    .detach(|| memory.continue_copy(bytes, &mut cursor, Instant::now() + interval))
+                    .then_some(()))
             })
         });
         if let Some(partial_copy) = bytes.take_if(|bytes| bytes.len() < expected_bytes) {
@@ -226,7 +231,7 @@ impl Client {
     #[expect(clippy::too_many_arguments, reason = "these are Python keyword arguments")]
     fn new(
         py: Python<'_>,
-        seeds: Vec<String>,
+        #[pyo3(from_py_with = extract_guarded)] seeds: Vec<String>,
         token: Option<&str>,
         token_file: Option<PathBuf>,
         cluster_name: Option<String>,
@@ -329,7 +334,7 @@ impl Client {
         let (options, started_at) = (self.create_options(timeout, false)?, Instant::now());
         let chains: Vec<Bound<'_, KeyChain>> = match keys.cast::<KeyChain>() {
             Ok(chain) => vec![chain.clone()],
-            Err(_) => keys.extract()?,
+            Err(_) => extract_guarded(keys)?,
         };
         let block_count =
             chains.iter().map(|chain| chain.get().0.len()).min().ok_or_else(|| {
@@ -506,6 +511,7 @@ impl Client {
 
     /// Cancel all calls and close the connections. Later calls raise `ValueError`.
     fn close(&self, py: Python<'_>) {
+        guard_thread();
         self.close_flag.0.store(true, Relaxed);
         // The session stays until its calls have ended, so that a concurrent `close` also waits for them.
         let session = acquire_lock(&self.session).as_ref().and_then(ProcessLocal::get).cloned();
@@ -525,6 +531,7 @@ impl Client {
     }
 
     fn __getnewargs_ex__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyTuple>, Bound<'py, PyDict>)> {
+        guard_thread();
         let keywords = PyDict::new(py);
         keywords.set_item("seeds", &self.config.seeds)?;
         keywords.set_item("token", self.config.token.as_ref().map(Token::encode))?;

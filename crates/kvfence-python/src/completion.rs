@@ -91,6 +91,7 @@ impl CompletionQueue {
 
     /// Return the handles that ended since the last call. Never blocks.
     fn drain(&self, py: Python<'_>) -> PyResult<Vec<Py<Handle>>> {
+        crate::finalization::guard_thread();
         let mut state = acquire_lock(&self.0);
         let ended_ids = state.get_notifier()?.take_ids();
         let handles: Vec<_> = ended_ids.iter().filter_map(|id| state.handles.remove(id)).collect();

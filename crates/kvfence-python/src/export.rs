@@ -9,6 +9,7 @@ use pyo3::ffi;
 use pyo3::prelude::*;
 
 use crate::arguments::create_value_error;
+use crate::finalization::guard_thread;
 
 /// A C-contiguous array of plain data. Its `Py_buffer` is on the heap and never moves, because it may point to itself.
 pub(crate) struct Export(NonNull<ffi::Py_buffer>);
@@ -63,6 +64,7 @@ impl Export {
 
 impl Drop for Export {
     fn drop(&mut self) {
+        guard_thread();
         // SAFETY: the thread is attached, and this is the only release. A finalized interpreter needs none.
         Python::try_attach(|_| unsafe { ffi::PyBuffer_Release(self.0.as_ptr()) });
         // SAFETY: the pointer comes from `Box::leak` in `new`.

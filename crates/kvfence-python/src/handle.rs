@@ -9,7 +9,7 @@ use pyo3::exceptions::PyStopIteration;
 use pyo3::prelude::*;
 
 use crate::background::Charge;
-use crate::finalization::{call_function, import_module};
+use crate::finalization::{call_function, guard_thread, import_module};
 use crate::handle_registry::BufferOwner;
 use crate::interrupt::wait_interruptibly;
 use crate::memory::Segments;
@@ -130,6 +130,7 @@ impl Handle {
 
     /// Returns the outcome if the call has ended, and then releases the buffer.
     pub(crate) fn poll_outcome(&self, py: Python<'_>) -> PyResult<Option<Py<Outcome>>> {
+        guard_thread();
         let outcome = match &*acquire_lock(&self.state) {
             State::Ended(outcome) => return Ok(Some(outcome.clone_ref(py))),
             State::Running { submission, .. } => match submission.get() {

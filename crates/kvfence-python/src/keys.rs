@@ -13,6 +13,7 @@ use pyo3::types::{PyBytes, PyMapping, PySlice, PyTuple, PyType};
 use crate::arguments::{
     convert_integer, create_value_error, extract_integer, extract_integers, extract_seconds,
 };
+use crate::finalization::{extract_guarded, guard_thread};
 
 /// Below this count, hashing takes less time than regaining a contended GIL.
 const MIN_TOKENS_TO_RELEASE_GIL: usize = 1 << 16;
@@ -35,7 +36,7 @@ impl Identity {
         layout: &str,
         #[pyo3(from_py_with = extract_integer)] block_tokens: i128,
         #[pyo3(from_py_with = extract_integer)] block_bytes: i128,
-        extras: Option<&Bound<'_, PyMapping>>,
+        #[pyo3(from_py_with = extract_guarded)] extras: Option<Bound<'_, PyMapping>>,
     ) -> PyResult<Self> {
         let mut builder = identity::Identity::builder(tenant, model_version, layout)
             .block_tokens(convert_integer("block_tokens", block_tokens)?)
@@ -88,7 +89,7 @@ impl Identity {
         &self,
         py: Python<'_>,
         tokens: &Bound<'_, PyAny>,
-        attachments: Option<&Bound<'_, PyMapping>>,
+        #[pyo3(from_py_with = extract_guarded)] attachments: Option<Bound<'_, PyMapping>>,
     ) -> PyResult<KeyChain> {
         let tokens = extract_integers::<u32>("tokens", tokens)?;
         let mut digests = BTreeMap::new();
@@ -106,7 +107,7 @@ impl Identity {
     #[pyo3(signature = (hashes, *, from_first_block))]
     fn derive_keys_from_hashes(
         &self,
-        hashes: Vec<PyBackedBytes>,
+        #[pyo3(from_py_with = extract_guarded)] hashes: Vec<PyBackedBytes>,
         from_first_block: bool,
     ) -> PyResult<KeyChain> {
         let order = select_order(from_first_block);
@@ -125,6 +126,7 @@ impl Identity {
 impl Identity {
     /// Returns the constructor's arguments.
     fn list_fields<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        guard_thread();
         (
             self.tenant(),
             self.model_version(),
@@ -182,6 +184,7 @@ impl KeyChain {
     }
 
     fn __getitem__(&self, index: &Bound<'_, PySlice>) -> PyResult<Self> {
+        guard_thread();
         let indices = index.indices(self.0.len() as isize)?;
         if indices.step != 1 {
             return Err(create_value_error(format!("the slice step is {}; expected 1", indices.step)));
@@ -199,6 +202,7 @@ impl KeyChain {
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, Bound<'py, PyTuple>)> {
+        guard_thread();
         let (whole, range, order) = self.0.to_parts();
         let packed_keys = PyBytes::new(py, &whole.iter().flat_map(|key| key.0).collect::<Vec<u8>>());
         let state_time = match self.0.state_time() {

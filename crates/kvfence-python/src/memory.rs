@@ -14,6 +14,7 @@ use rustix::mm::{Advice, madvise};
 
 use crate::arguments::create_value_error;
 use crate::export::Export;
+use crate::finalization::guard_thread;
 
 /// A call checks its deadline after each this many exports. A shorter list is always validated in full.
 const EXPORT_BATCH_COUNT: usize = 4096;
@@ -45,6 +46,7 @@ fn is_buffer_list(argument: &Bound<'_, PyAny>) -> bool {
 
 /// Exports a memoryview of `object`, so that a caller can release its own memoryview during the call.
 fn export_buffer(object: &Bound<'_, PyAny>) -> PyResult<Export> {
+    guard_thread();
     Export::new(PyMemoryView::from(object)?.as_any())
 }
 
@@ -120,6 +122,7 @@ impl Segments {
         argument: &Bound<'_, PyAny>,
         timeout: &mut Duration,
     ) -> PyResult<Option<Self>> {
+        guard_thread();
         if !is_buffer_list(argument) || argument.len()? <= EXPORT_BATCH_COUNT {
             return Self::from_argument(argument).map(Some);
         }
@@ -157,24 +160,37 @@ impl Segments {
         Ok(WritableAddresses(self.to_source()))
     }
 
-    /// Appends the bytes that `copy` still lacks, until `stops_at`. Returns whether `copy` is complete.
-    pub(crate) fn continue_copy(&self, copy: &mut Vec<u8>, stops_at: std::time::Instant) -> bool {
+    /// Appends the bytes from `cursor` on to `copy`, until `stops_at`. Returns whether `copy` is complete.
+    pub(crate) fn continue_copy(
+        &self,
+        copy: &mut Vec<u8>,
+        cursor: &mut CopyCursor,
+        stops_at: Instant,
+    ) -> bool {
         const CHUNK_BYTES: usize = 256 << 10;
-        let mut skipped_bytes = copy.len();
-        for Segment { address, length } in self.to_source().get_segments() {
-            // SAFETY: the range is not empty and lies inside a buffer that `self` keeps exported.
-            let bytes = unsafe { std::slice::from_raw_parts(address, length) };
-            let start = skipped_bytes.min(length);
-            skipped_bytes -= start;
-            for chunk in bytes[start..].chunks(CHUNK_BYTES) {
-                if std::time::Instant::now() >= stops_at {
-                    return false;
-                }
-                copy.extend_from_slice(chunk);
+        while let Some(range) = self.ranges.get(cursor.range_index) {
+            let start = range.start + cursor.offset;
+            let length = (range.end - start).min(CHUNK_BYTES);
+            if length == 0 {
+                *cursor = CopyCursor { range_index: cursor.range_index + 1, offset: 0 };
+            } else if Instant::now() < stops_at {
+                let address = std::ptr::with_exposed_provenance(start);
+                // SAFETY: these bytes are not empty and lie inside a buffer that `self` keeps exported.
+                copy.extend_from_slice(unsafe { std::slice::from_raw_parts(address, length) });
+                cursor.offset += length;
+            } else {
+                return false;
             }
         }
         true
     }
+}
+
+/// The next byte of [`Segments::continue_copy`].
+#[derive(Default)]
+pub(crate) struct CopyCursor {
+    range_index: usize,
+    offset: usize,
 }
 
 /// The copy that a background store owns.

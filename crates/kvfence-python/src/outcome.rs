@@ -9,6 +9,8 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyList;
 
+use crate::finalization::guard_thread;
+
 /// What happened to one block.
 #[pyclass(module = "kvfence", frozen)]
 #[derive(Clone)]
@@ -117,11 +119,13 @@ impl From<Arc<kvfence_client::Outcome>> for Outcome {
 impl Outcome {
     #[getter]
     fn blocks(&self, py: Python<'_>) -> PyResult<&Py<PyList>> {
+        guard_thread();
         self.block_list.get_or_try_init(py, || PyList::new(py, self.blocks.iter()).map(Bound::unbind))
     }
 
     #[getter]
     fn statuses(&self) -> Vec<&'static str> {
+        guard_thread();
         self.blocks.iter().map(|block| block.status).collect()
     }
 

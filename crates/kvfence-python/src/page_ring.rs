@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 
 use crate::arguments::{convert_timeout, create_value_error};
 use crate::client::Client;
+use crate::finalization::{extract_guarded, guard_thread};
 use crate::finite::FloatFormat;
 use crate::interrupt::wait_interruptibly;
 use crate::keys::KeyChain;
@@ -78,6 +79,7 @@ impl PageRing {
         device_slot: Option<(Bound<'_, PyAny>, Bound<'_, PyAny>)>,
         dtype: &str,
     ) -> PyResult<Self> {
+        guard_thread();
         let (torch, direction) = (Torch::load(pages.py())?, parse_direction(operation)?);
         let buffer = Segments::from_argument(&rows.call_method0("numpy")?)?;
         let (pages, rows) = (torch.extract_tensor(pages)?, torch.extract_tensor(rows)?);
@@ -112,7 +114,7 @@ impl PageRing {
     fn submit(
         &self,
         keys: &KeyChain,
-        page_ids: Vec<i64>,
+        #[pyo3(from_py_with = extract_guarded)] page_ids: Vec<i64>,
         skipped_count: usize,
         timeout: f64,
     ) -> PyResult<StreamId> {

@@ -15,6 +15,7 @@ use super::commands::{Command, CommandQueue};
 use super::effects::{Effect, Resources};
 use super::events::Event;
 use crate::outcome::{Outcome, Reason};
+use crate::panics::abort_if_requested;
 use crate::state::{Action, CallId, CallRequest, CallerReport, ConnectionId, Notice, Settings, State};
 
 pub(super) enum Input {
@@ -65,6 +66,7 @@ impl Dispatcher {
             let new_call =
                 if let Input::StartCall(context, _) = &input { Some(context.clone()) } else { None };
             if catch_unwind(AssertUnwindSafe(|| self.apply_input(input))).is_err() {
+                abort_if_requested("the client's state machine panicked");
                 self.restart(new_call);
             }
         }

@@ -106,8 +106,7 @@ impl Resources {
             stall_timeout: self.stall_timeout,
             has_host_cache: self.cache.is_some(),
             credential_version: self.security.get_token_version(),
-            // Forked children inherit the state of the thread's generator.
-            random_seed: rand::random::<u64>() ^ u64::from(std::process::id()),
+            random_seed: super::generate_random_id(),
             reports: crate::state::ReportSettings {
                 host_name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
                 is_caller_counting_tokens: config.reports_served_tokens,

@@ -20,3 +20,8 @@ mod stored_copies;
 
 pub(crate) use call_context::CallContext;
 pub(crate) use driver::Driver;
+
+/// For a caller's thread, whose own generator is inherited by a forked child, and destroyed before the exit handlers run.
+fn generate_random_id() -> u64 {
+    rand::TryRngCore::try_next_u64(&mut rand::rngs::OsRng).expect("the kernel supplies random bytes")
+}

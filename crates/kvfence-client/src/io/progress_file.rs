@@ -77,7 +77,7 @@ impl ProgressFile {
         Self {
             path: format!("/dev/shm/kvfence-progress-{}", geteuid().as_raw()).into(),
             // Forked children inherit the state of the thread's generator.
-            client_id: rand::random::<u64>() ^ u64::from(std::process::id()),
+            client_id: super::generate_random_id(),
             namespace_id: std::fs::metadata("/proc/thread-self/ns/net").map_or(0, |metadata| metadata.ino()),
         }
     }

@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::keys::{BlockKey, HashOrder};
+use kvfence_core::keys::BlockKey;
 use kvfence_core::message::Batch;
 use kvfence_core::ring::{Epoch, Member, RunLayout};
 use kvfence_core::time::Timestamp;
 
 use super::action::{CallId, CallRequest, NodeId};
 use super::ring::View;
+use super::runs::Runs;
 use super::window::{Demand, NodeRoom, Transfer, Window};
 use crate::outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Status};
 
@@ -52,8 +53,7 @@ pub(super) struct Blocks {
     blocks: Vec<Block>,
     /// The blocks' nodes, which the outcome names even after their removal.
     members: BTreeMap<NodeId, Arc<Member>>,
-    /// Ranges of positions. Each key of an unordered chain is a run, which is listed only once the horizon reaches it.
-    runs: Vec<Range<usize>>,
+    runs: Runs,
     first_position: usize,
     /// The number of leading runs that have begun, and those of them that need a decision.
     started_run_count: usize,
@@ -76,10 +76,8 @@ pub(super) struct Blocks {
 
 impl Blocks {
     pub(super) fn new(call: CallId, request: CallRequest, view: &View) -> Self {
-        let (_, slice, order) = request.keys.to_parts();
+        let (_, slice, _) = request.keys.to_parts();
         let run_layout = (!view.nodes().is_empty()).then(|| view.ring().run_layout);
-        let listed_count =
-            if order == HashOrder::Unknown { slice.len().min(HORIZON_BLOCKS) } else { slice.len() };
         let block = Block {
             node: None,
             is_located: false,
@@ -93,8 +91,7 @@ impl Blocks {
             run_layout,
             blocks: vec![block; slice.len()],
             members: BTreeMap::new(),
-            runs: run_layout
-                .map_or_else(Vec::new, |layout| layout.split_chain(&request.keys.slice(..listed_count))),
+            runs: Runs::new(&request.keys, run_layout),
             first_position: slice.start,
             started_run_count: 0,
             changed_runs: BTreeSet::new(),
@@ -145,22 +142,23 @@ impl Blocks {
 
     /// Returns the indexes of a run's blocks.
     pub(super) fn get_run(&self, run_index: usize) -> Range<usize> {
-        let run = &self.runs[run_index];
+        let run = self.runs.get(run_index).expect("the call has the run");
         run.start.saturating_sub(self.first_position)..run.end - self.first_position
     }
 
     /// Returns the number of runs within the horizon of a call that has just started.
     pub(super) fn count_first_runs(&self) -> usize {
-        self.runs.partition_point(|run| run.start < self.first_position + HORIZON_BLOCKS)
+        self.runs.count_started(self.first_position + HORIZON_BLOCKS)
     }
 
     pub(super) fn find_run(&self, index: usize) -> usize {
-        self.runs.partition_point(|run| run.end <= self.get_position(index))
+        self.runs.count_ended(self.get_position(index))
     }
 
     /// Returns the keys of the run of block `index`, up to its own. They may begin before the caller's slice.
     pub(super) fn get_run_keys(&self, index: usize) -> &[BlockKey] {
-        &self.request.keys.to_parts().0[self.runs[self.find_run(index)].start..=self.get_position(index)]
+        let run = self.runs.get(self.find_run(index)).expect("each block has a run");
+        &self.request.keys.to_parts().0[run.start..=self.get_position(index)]
     }
 
     /// Returns the request for the blocks at `indexes` to the node with `epoch`.
@@ -255,8 +253,6 @@ impl Blocks {
             Concurrency::Serial => self.count_located_blocks() + 1,
         };
         let end = self.get_position(end.min(horizon));
-        let first_unlisted = self.runs.last().map_or(end, |run| run.end);
-        self.runs.extend((first_unlisted..end).map(|position| position..position + 1));
         while self.runs.get(self.started_run_count).is_some_and(|run| run.start < end) {
             self.changed_runs.insert(self.started_run_count);
             self.started_run_count += 1;
@@ -391,7 +387,7 @@ impl Blocks {
             in_flight_count: self.in_flight_count,
             waiting_count: self.find_frontier_limit().saturating_sub(self.frontier),
             skipped_count: self.skipped_count,
-            run_length: (self.runs.get(self.find_run(self.frontier)).map_or(0, Range::len))
+            run_length: (self.runs.get(self.find_run(self.frontier)).map_or(0, |run| run.len()))
                 .max(self.run_layout.map_or(0, |layout| layout.run_length.into())),
             node: self.blocks.get(first_gap).and_then(|block| block.node),
             node_delay: self.node_delay,

@@ -35,6 +35,7 @@ mod reports;
 mod restore;
 mod retry_delay;
 mod ring;
+mod runs;
 mod store;
 mod timers;
 mod window;

@@ -213,6 +213,15 @@ fn miss_ends_before_its_deadline_while_the_ring_keeps_changing() {
     assert_eq!(cluster.look_up(&derive_keys(0, 1)).blocks[0].reason, Reason::RingChanged);
 }
 
+#[test]
+fn miss_without_a_target_ends_while_the_ring_keeps_changing() {
+    let mut cluster = Cluster::start(&create_ring(1, &[Standby; 2]));
+    cluster.after_answer =
+        |nodes, index| nodes[index].ring = create_ring(nodes[index].ring.version.revision + 2, &[Standby; 2]);
+    cluster.look_up(&derive_keys(1, 1));
+    assert_eq!(cluster.look_up(&derive_keys(0, 1)).blocks[0].reason, Reason::RingChanged);
+}
+
 /// Returns the result of a block on node 0, whose breaker is open for a slow link.
 fn look_up_on_slow_link(states: &[MemberState]) -> (Reason, usize) {
     let (mut cluster, keys) = (Cluster::start(&create_ring(1, states)), derive_keys(0, 1));

@@ -41,8 +41,8 @@ struct Answers {
     /// The nodes whose requests were lost since the last decision, and why.
     losses: BTreeMap<NodeId, Reason>,
     loss_counts: BTreeMap<NodeId, u8>,
-    /// A failure after which no node is asked.
-    final_failure: Option<(NodeId, Reason)>,
+    /// A failure after which no node is asked, and the node that caused it, if one did.
+    final_failure: Option<(Option<NodeId>, Reason)>,
     restart_count: u8,
 }
 
@@ -191,15 +191,14 @@ impl Locator {
         // No request is outstanding, so all answers to those under an earlier ring are discarded.
         if answers.view_id != context.view.id() && answers.final_failure.is_none() {
             let restart_count = answers.restart_count + u8::from(answers.view_id != ViewId::default());
-            let final_failure =
-                (restart_count > MAX_RESTART_COUNT).then(|| (blocks.get_node(first), Reason::RingChanged));
+            let final_failure = (restart_count > MAX_RESTART_COUNT).then_some((None, Reason::RingChanged));
             *answers =
                 Answers { view_id: context.view.id(), restart_count, final_failure, ..Answers::default() };
         }
         let indexes = Vec::from_iter(blocks.list_blocks_in(run_index, ReadStep::Unlocated));
         if let Some((node, reason)) = answers.final_failure {
             for index in indexes {
-                blocks.set_node(index, node, &context.view);
+                node.into_iter().for_each(|node| blocks.set_node(index, node, &context.view));
                 blocks.settle(index, reason);
             }
             return None;
@@ -243,7 +242,7 @@ impl Locator {
         match failure.recovery {
             Recovery::Repeat => _ = answers.losses.insert(node, failure.reason),
             Recovery::UseOtherNodes => _ = answers.failures.insert(node, failure.reason),
-            Recovery::GiveUp => _ = answers.final_failure.get_or_insert((node, failure.reason)),
+            Recovery::GiveUp => _ = answers.final_failure.get_or_insert((Some(node), failure.reason)),
         }
     }
 

@@ -1,0 +1,8 @@
+# A background store of millions of segments never ended its copy
+
+- **Found by** an independent tester (a model).
+- **Symptom.** With 4 million segments, 6 of 6 calls blocked for their whole timeout of 15 s and stored nothing.
+- **Cause.** The copy runs in steps of 25 ms, to let signal handlers run. Each step built the list of segments again and skipped the copied ones, which took the whole step.
+- **Fix.** The steps share a cursor.
+- **Test.** `test_background_store_copies_millions_of_segments`.
+- **Cost.** None.
