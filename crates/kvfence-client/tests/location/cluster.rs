@@ -63,6 +63,13 @@ pub fn list_run_targets(ring: &Ring, keys: &KeyChain) -> Vec<usize> {
     list_targets(&Ranking::new(ring), Placement::from_run_key(&keys.to_parts().0[0]))
 }
 
+/// Returns the targets of each placement of the last block of `keys`, which has one run.
+pub fn list_block_targets(ring: &Ring, keys: &KeyChain) -> Vec<usize> {
+    let ((all_keys, slice, _), ranking) = (keys.to_parts(), Ranking::new(ring));
+    let placements = all_keys[..slice.end].iter().map(|key| Placement::new(&all_keys[0], key));
+    placements.flat_map(|placement| list_targets(&ranking, placement)).collect()
+}
+
 /// Returns the candidates of the last block of `keys`, which has one run.
 pub fn list_candidates(ring: &Ring, keys: &KeyChain) -> Vec<usize> {
     let (all_keys, slice, _) = keys.to_parts();

@@ -49,19 +49,40 @@ fn block_is_found_on_each_candidate() {
 }
 
 #[test]
-fn miss_asks_each_candidate_once_and_no_other_member() {
-    let ring = create_ring(1, &MIXED_STATES);
-    for keys in iterate_blocks() {
-        let (mut cluster, mut expected) = (Cluster::start(&ring), list_candidates(&ring, &keys));
-        expected.sort_unstable();
-        assert_eq!(cluster.look_up(&keys).blocks[0].reason, Reason::NotFound);
-        assert_eq!(cluster.list_asked_nodes(is_probe), expected);
-        assert!(
-            cluster
-                .nodes
-                .iter()
-                .all(|node| node.requests.iter().filter(|request| is_probe(request)).count() <= 1)
-        );
+fn miss_asks_each_candidate_once_and_only_targets_beside_a_move_twice() {
+    for ring in [create_ring(1, &[Active; 12]), create_ring(1, &MIXED_STATES)] {
+        for keys in iterate_blocks() {
+            let (mut cluster, candidates) = (Cluster::start(&ring), list_candidates(&ring, &keys));
+            assert_eq!(cluster.look_up(&keys).blocks[0].reason, Reason::NotFound);
+            let has_move = candidates.iter().any(|&index| ring.members[index].state != Active);
+            let targets = list_block_targets(&ring, &keys);
+            for (index, node) in cluster.nodes.iter().enumerate() {
+                let expected = usize::from(candidates.contains(&index))
+                    + usize::from(has_move && targets.contains(&index));
+                assert_eq!(node.requests.iter().filter(|request| is_probe(request)).count(), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn block_that_moves_to_a_target_after_its_answer_is_found_although_the_sender_has_evicted_it() {
+    for states in [[Transit, Active], [Active, Standby]] {
+        let ring = create_ring(1, &states);
+        let keys =
+            (0..).map(|token| derive_keys(token, 8)).find(|keys| list_run_targets(&ring, keys)[0] == 0);
+        let keys = keys.unwrap();
+        for allow_holes in [false, true] {
+            let mut cluster = Cluster::start(&ring);
+            cluster.add_blocks(1, &keys, Duration::ZERO);
+            cluster.after_answer = |nodes, _| {
+                if nodes[0].requests.iter().any(is_probe) {
+                    let blocks = std::mem::take(&mut nodes[1].blocks);
+                    nodes[0].blocks.extend(blocks);
+                }
+            };
+            assert_eq!(cluster.run_call(Operation::Lookup, &keys, allow_holes).prefix_blocks, 8);
+        }
     }
 }
 

@@ -3,6 +3,9 @@
 //! It asks the run's first target, then that of the first missing block's own key, and then all other candidates at
 //! once. That order is a heuristic. The rule is that a block is `not_found` only if each of its candidates in the
 //! current ring has said so, and none has a newer ring. `journal/block-location.md` has the reasons.
+//!
+//! While a candidate joins or leaves, a block can move to a target that has already answered, and its sender can then
+//! evict it. So the targets must also have said so after all other candidates.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +39,8 @@ struct Answers {
     has_newer_ring: bool,
     /// The index of a block, and a node that does not have it.
     absences: BTreeSet<(usize, NodeId)>,
+    /// The blocks whose targets are asked a second time.
+    repeated_indexes: BTreeSet<usize>,
     /// The nodes that are not asked again, and why.
     failures: BTreeMap<NodeId, Reason>,
     /// The nodes whose requests were lost since the last decision, and why.
@@ -87,9 +92,31 @@ impl Answers {
         })
     }
 
+    /// Discards the targets' first answers about those blocks at `indexes` that have no unanswered candidate and may be
+    /// moving. Returns whether there were any.
+    fn repeat_targets(&mut self, indexes: &[usize], blocks: &ReadBlocks, context: &Context) -> bool {
+        let (view, previous_count) = (&context.view, self.repeated_indexes.len());
+        if view.is_stable() || self.has_newer_ring {
+            return false;
+        }
+        for &index in indexes {
+            let run_keys = blocks.get_run_keys(index);
+            let candidates = view.list_candidates(run_keys);
+            if candidates.iter().all(|&node| self.is_absent(index, node))
+                && candidates.iter().any(|&node| view.get_member(node).state != MemberState::Active)
+                && self.repeated_indexes.insert(index)
+            {
+                let targets =
+                    run_keys.iter().flat_map(|key| view.list_targets(Placement::new(&run_keys[0], key)));
+                targets.for_each(|node| _ = self.absences.remove(&(index, node)));
+            }
+        }
+        self.repeated_indexes.len() > previous_count
+    }
+
     /// Returns the next requests for the run's unlocated blocks at `indexes`, or else settles the needed ones.
     fn choose_query(
-        &self,
+        &mut self,
         indexes: &[usize],
         blocks: &mut ReadBlocks,
         context: &mut Context,
@@ -100,6 +127,17 @@ impl Answers {
         if let Some(node) = { targets }.find(|&node| !self.is_absent(first, node)) {
             return Some(Query::Target(node));
         }
+        self.choose_candidates(indexes, blocks, context)
+    }
+
+    /// The part of [`Self::choose_query`] that asks all remaining candidates at once.
+    fn choose_candidates(
+        &mut self,
+        indexes: &[usize],
+        blocks: &mut ReadBlocks,
+        context: &mut Context,
+    ) -> Option<Query> {
+        let (first, run_keys) = (indexes[0], blocks.get_run_keys(indexes[0]));
         // The candidates of a block include those of the earlier blocks of its run.
         let indexes = if blocks.stops_at_hole() { &indexes[..1] } else { indexes };
         let mut unanswered_nodes =
@@ -124,6 +162,8 @@ impl Answers {
             blocks.set_node(first, node, &context.view);
             blocks.suspend_block(first);
             context.wait_for_stalled_node((blocks.call(), blocks.find_run(first)), end_time);
+        } else if self.repeat_targets(indexes, blocks, context) {
+            return self.choose_candidates(indexes, blocks, context);
         } else if !(self.has_newer_ring && context.wait_for_ring((blocks.call(), blocks.find_run(first)))) {
             self.settle_blocks(indexes, !unanswered_nodes.is_empty(), blocks, context);
         }
@@ -248,7 +288,8 @@ impl Locator {
 
     /// Searches again for the located block at `index`, which may have moved to a node that did not have it.
     pub(super) fn relocate_block(&mut self, index: usize, blocks: &mut ReadBlocks) {
-        let absences = &mut self.get_search(index, blocks).answers.absences;
+        let Answers { absences, repeated_indexes, .. } = &mut self.get_search(index, blocks).answers;
+        repeated_indexes.remove(&index);
         absences.extract_if((index, NodeId(0))..(index + 1, NodeId(0)), |_| true).for_each(drop);
         blocks.set_step(index, ReadStep::Unlocated);
     }

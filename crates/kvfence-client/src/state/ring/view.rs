@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::location::{Placement, list_block_candidates, list_targets};
 use kvfence_core::rendezvous::Ranking;
-use kvfence_core::ring::{Epoch, Member, Ring, RingVersion};
+use kvfence_core::ring::{Epoch, Member, MemberState, Ring, RingVersion};
 
 use crate::state::action::NodeId;
 
@@ -72,6 +72,11 @@ impl View {
     /// Whether a node with `version` may know candidates that this ring lacks.
     pub(in crate::state) fn is_older_than(&self, version: RingVersion) -> bool {
         version != RingVersion::default() && version.has_newer_members(&self.ring.version)
+    }
+
+    /// Whether no member joins or leaves.
+    pub(in crate::state) fn is_stable(&self) -> bool {
+        self.ring.members.iter().all(|member| member.state == MemberState::Active)
     }
 
     /// Panics if the ring no longer has `node`.
