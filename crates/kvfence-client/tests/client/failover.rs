@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use kvfence_client::{Client, Outcome, Reason, Status};
-use kvfence_core::message::{Admission, Rejection, Reply, Request};
+use kvfence_core::checksum::Checksum;
+use kvfence_core::message::redirects::{Redirect, Redirection};
+use kvfence_core::message::{Admission, Commit, Rejection, Reply, Request};
 
 use crate::mock::*;
 
@@ -303,4 +305,32 @@ fn draining_member_that_regains_its_lease_was_no_miss() {
     HAS_LEASE.store(true, Ordering::SeqCst);
     wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
     assert_eq!(reason, Reason::NoLease);
+}
+
+#[test]
+fn block_that_its_replica_damages_comes_from_the_first_node() {
+    let replica = MockNode::start(|request| match request {
+        Request::Get { batch, .. } => {
+            serve_get(batch, GRANT, |key| Commit { checksum: Checksum(0), ..create_commit(key) })
+        }
+        request => serve_hits(request),
+    });
+    let origin = MockNode::start(|request| match request {
+        Request::Get { batch, redirection: Redirection::Allowed { .. }, .. } => {
+            let redirect_block = |key| {
+                let commit = create_commit(key);
+                Admission::Redirected(Redirect { incarnation: EPOCH.incarnation, backlog_bytes: 0, commit })
+            };
+            vec![Reply::Admitted {
+                wait: Duration::ZERO,
+                admissions: batch.keys.iter().map(redirect_block).collect(),
+            }]
+        }
+        request => serve_hits(request),
+    });
+    // The mock nodes share their epoch, so a redirect means the first member.
+    let client = connect_to_ring(&[(&replica, STANDBY), (&origin, 1)]);
+    let outcome = restore_blocks(&client, 4);
+    assert_eq!((outcome.prefix_blocks, count_blocks_of(&outcome, &origin)), (4, 4));
+    assert!(count_reads(&replica) > 0);
 }

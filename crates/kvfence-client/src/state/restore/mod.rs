@@ -334,6 +334,7 @@ impl Restore {
     /// Returns whether block `index` is a hit.
     pub(super) fn apply_decision(&mut self, index: usize, decision: Decision) -> bool {
         match decision {
+            Decision::Rejected(_) if self.fetcher.redirects.return_block(index, false, &mut self.blocks) => {}
             Decision::Accepted(reason) | Decision::Rejected(reason) => self.blocks.settle(index, reason),
             Decision::Renewing => self.blocks.set_step(index, ReadStep::Renewing),
         }
