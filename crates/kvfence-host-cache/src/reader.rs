@@ -1,6 +1,7 @@
 //! A copy that is being read.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use kvfence_core::message::Commit;
@@ -35,7 +36,12 @@ impl Reader {
     ///
     /// The pieces are never bytes of another block or namespace. They can be damaged, so the caller must verify
     /// the owner's checksum.
-    pub fn read(&self, mut consume: impl FnMut(&[u8]) -> bool) -> bool {
+    pub fn read(&self, consume: impl FnMut(&[u8]) -> bool) -> bool {
+        self.read_range(0..usize::MAX, consume)
+    }
+
+    /// Like [`Self::read`], for the pieces that begin within `range` of the block.
+    pub fn read_range(&self, range: Range<usize>, mut consume: impl FnMut(&[u8]) -> bool) -> bool {
         let Self { directory, table, slot } = self;
         if directory.is_inherited() {
             return false;
@@ -45,21 +51,24 @@ impl Reader {
             (table.layout.get_slot_range(slot.index).start, table.header.format.block_bytes);
         BUFFER.with_borrow_mut(|buffer| {
             let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % BUFFER_ALIGNMENT;
-            (0..block_bytes).step_by(PIECE_BYTES).enumerate().all(|(piece_index, offset)| {
-                let piece = &mut buffer[padding_bytes..][..PIECE_BYTES.min(block_bytes - offset)];
-                if !table.file.read_bytes(start + offset, piece) {
-                    return false;
-                }
-                let Some(digest) = digests.get(piece_index) else {
-                    return table.reread_slot(slot).is_some() && consume(piece);
-                };
-                let seed = compute_seed(&slot.record, piece_index);
-                if XxHash3_64::oneshot_with_seed(seed, piece).to_le_bytes() != *digest {
-                    self.discard();
-                    return false;
-                }
-                consume(piece)
-            })
+            (range.start.div_ceil(PIECE_BYTES)..range.end.min(block_bytes).div_ceil(PIECE_BYTES)).all(
+                |piece_index| {
+                    let offset = piece_index * PIECE_BYTES;
+                    let piece = &mut buffer[padding_bytes..][..PIECE_BYTES.min(block_bytes - offset)];
+                    if !table.file.read_bytes(start + offset, piece) {
+                        return false;
+                    }
+                    let Some(digest) = digests.get(piece_index) else {
+                        return table.reread_slot(slot).is_some() && consume(piece);
+                    };
+                    let seed = compute_seed(&slot.record, piece_index);
+                    if XxHash3_64::oneshot_with_seed(seed, piece).to_le_bytes() != *digest {
+                        self.discard();
+                        return false;
+                    }
+                    consume(piece)
+                },
+            )
         })
     }
 

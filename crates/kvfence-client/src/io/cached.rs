@@ -1,25 +1,20 @@
-//! Finds and copies blocks in the host cache, and has the cached blocks rechecked.
+//! Finds blocks in the host cache, and has the cached blocks rechecked.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
-use kvfence_core::checksum::BlockHasher;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::Commit;
 use kvfence_core::ring::Epoch;
-use kvfence_host_cache::{CacheKey, HostCache, Reader};
-use kvfence_net::{ClientSecurity, WorkerPool};
+use kvfence_host_cache::HostCache;
+use kvfence_net::ClientSecurity;
 
 use super::call_context::CallContext;
-use super::events::{EventSink, create_event};
+use super::events::EventSink;
 use crate::log::Logger;
 use crate::state::CallId;
 
-/// One task copies about this much, so that a large restore uses several threads and delays no socket for long.
-const TASK_BYTES: usize = 2 << 20;
 /// The mean time between two rounds of rechecks. A round costs a request to every node.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The first round starts once the client has a ring and its cache has attached, because the client may be short-lived.
@@ -47,70 +42,6 @@ pub(super) async fn check_copies(
     let check_block = |(index, epoch)| (index, cache.has_copy(context.get_cache_key(index, epoch)));
     let results: Vec<_> = blocks.into_iter().map(check_block).collect();
     sink.post(move |state, now| state.handle_cache_check(now, call, &results));
-}
-
-/// The blocks of one call that one probe has found.
-pub(super) struct CachedRead {
-    pub(super) cache: Arc<HostCache>,
-    pub(super) call: CallId,
-    pub(super) context: Arc<CallContext>,
-    pub(super) evidence: LeaseEvidence,
-}
-
-impl CachedRead {
-    fn get_cache_key(&self, index: usize) -> CacheKey<'_> {
-        self.context.get_cache_key(index, self.evidence.grant.epoch)
-    }
-
-    /// Reports which of `blocks` are cached, and starts copying those.
-    pub(super) fn start(self, sink: &impl EventSink, workers: &WorkerPool, blocks: Vec<(usize, Commit)>) {
-        let (mut results, mut copies) = (Vec::with_capacity(blocks.len()), Vec::new());
-        for (index, commit) in blocks {
-            let reader = self.cache.find_copy(self.get_cache_key(index), commit.id);
-            results.push((index, reader.is_some()));
-            copies.extend(reader.map(|reader| (index, commit, reader)));
-        }
-        // This runs as an action, so the driver looks for events next.
-        let call = self.call;
-        sink.queue(create_event(move |state, now| state.handle_cache_search(now, call, &results)));
-        let read = Arc::new(self);
-        let (mut copies, task_block_count) =
-            (copies.into_iter(), TASK_BYTES.div_ceil(read.context.block_bytes()));
-        while copies.len() > 0 {
-            let task_copies = copies.by_ref().take(task_block_count).collect();
-            workers.spawn(read.clone().copy_blocks(sink.clone(), task_copies));
-        }
-    }
-
-    async fn copy_blocks(self: Arc<Self>, sink: impl EventSink, copies: Vec<(usize, Commit, Reader)>) {
-        // Small blocks share their pages, so one check serves a run of them.
-        for run in copies.chunk_by(|(index, ..), (next_index, ..)| index + 1 == *next_index) {
-            let start = self.context.get_block_range(run[0].0).start;
-            self.context.memory.prefault(start..start + run.len() * self.context.block_bytes());
-        }
-        let blocks: Vec<_> = copies
-            .iter()
-            .map(|(index, commit, reader)| (*index, self.copy_block(*index, *commit, reader)))
-            .collect();
-        let (call, evidence) = (self.call, self.evidence);
-        sink.post(move |state, now| {
-            for (index, block) in blocks {
-                state.handle_cached_block(now, call, index, block, &evidence);
-            }
-        });
-        copies.into_iter().for_each(|(_, commit, reader)| reader.record_hit(&commit, evidence.sent_at));
-    }
-
-    fn copy_block(&self, index: usize, commit: Commit, reader: &Reader) -> Option<ReceivedBlock> {
-        let cache_key = self.get_cache_key(index);
-        let mut hasher = BlockHasher::new(cache_key.key);
-        let is_complete = reader.read(|piece| self.context.write_piece(index, piece, &mut hasher));
-        let block = is_complete.then_some(ReceivedBlock { echoed_key: *cache_key.key, commit, hasher })?;
-        if block.verify(self.context.block_bytes()).is_err() {
-            reader.discard();
-        }
-        Some(block)
-    }
 }
 
 /// Limits `cache` to the tenants of the current token.
@@ -181,9 +112,10 @@ async fn send_rechecks(
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
-    use kvfence_core::message::CommitId;
+    use kvfence_core::checksum::BlockHasher;
+    use kvfence_core::message::{Commit, CommitId};
     use kvfence_core::ring::{Generation, Member, MemberState, Ring};
-    use kvfence_host_cache::Settings;
+    use kvfence_host_cache::{CacheKey, Settings};
     use kvfence_net::clock::read_clock;
     use tokio::time::Instant;
 

@@ -9,10 +9,11 @@ use kvfence_net::ClientSecurity;
 use kvfence_net::clock::read_clock;
 use tokio::sync::Notify;
 
-use super::cached::{CachedRead, check_copies, update_tenants};
+use super::cached::{check_copies, update_tenants};
 use super::call_context::CallContext;
 use super::commands::CommandQueue;
 use super::connection::ConnectionTask;
+use super::copy_queue::CopyQueue;
 use super::deadlines::Deadlines;
 use super::events::{EventSink, Followup};
 use super::progress_file::ProgressFile;
@@ -61,6 +62,7 @@ pub(super) struct Resources {
     pub(super) security: Arc<ClientSecurity>,
     pub(super) runtime: Runtime,
     pub(super) cache: Option<Arc<HostCache>>,
+    copies: Arc<CopyQueue>,
     pub(super) metrics: Metrics,
     pub(super) deadlines: Deadlines,
     pub(super) timer_changed: Notify,
@@ -86,6 +88,7 @@ impl Resources {
             seeds: config.seeds.clone(),
             stall_timeout: config.stall_timeout.min(MAX_TIMEOUT),
             security: Arc::new(security),
+            copies: CopyQueue::new(runtime.workers.clone()),
             runtime,
             metrics: Metrics::new(cache.clone()),
             cache,
@@ -184,8 +187,8 @@ impl Resources {
                 runtime.workers.spawn(check_copies(sink.clone(), cache, call, context, blocks));
             }
             Effect::Other(Action::ReadCached { call, evidence, blocks }, Some(context)) => {
-                let cache = cache.clone().expect("only a client with a host cache reads it");
-                CachedRead { cache, call, context, evidence }.start(sink, &runtime.workers, blocks);
+                let cache = cache.as_ref().expect("only a client with a host cache reads it");
+                self.copies.add_blocks(sink, cache, (call, context), evidence, blocks);
             }
             Effect::Other(Action::ConfirmCached { namespace, epoch, sent_at, answers }, _) => {
                 let cache = cache.clone().expect("only a client with a host cache rechecks it");

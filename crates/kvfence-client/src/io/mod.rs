@@ -8,6 +8,7 @@ mod cached;
 mod call_context;
 mod commands;
 mod connection;
+mod copy_queue;
 mod deadlines;
 mod dispatcher;
 mod driver;
