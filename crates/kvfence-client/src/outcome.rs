@@ -21,6 +21,10 @@ macro_rules! define_named_enum {
 
         impl $type {
             /// Every name with a trailing NUL, in the order of the variants.
+            /// Each variant is at the index of its discriminant.
+            #[allow(dead_code, reason = "not every enum is stored as a number")]
+            pub(crate) const VARIANTS: &[Self] = &[$(Self::$variant,)*];
+
             #[doc(hidden)]
             pub const C_NAMES: &[&str] = &[$(concat!($name, "\0"),)*];
 

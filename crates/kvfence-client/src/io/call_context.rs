@@ -1,24 +1,26 @@
 //! The data of one call that the caller and the I/O threads share.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::keys::KeyChain;
-use kvfence_core::ring::Epoch;
+use kvfence_core::rendezvous::Ranking;
+use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use kvfence_host_cache::CacheKey;
 
 use super::stored_copies::StoredCopies;
 use crate::memory::CallerMemory;
 use crate::outcome::{BlockOutcome, Operation, Outcome, Reason, Status};
-use crate::state::{CallId, CallRequest};
+use crate::state::{BlockResults, CallId, CallRequest, HORIZON_BLOCKS};
 
 pub(crate) struct CallContext {
     pub(super) operation: Operation,
     pub(super) keys: KeyChain,
-    allow_holes: bool,
+    pub(super) results: Arc<BlockResults>,
     pub(crate) memory: CallerMemory,
     pub(super) stored_copies: StoredCopies,
     pub(super) started_at: Instant,
@@ -36,7 +38,7 @@ impl CallContext {
         Self {
             operation: request.operation,
             keys: request.keys.clone(),
-            allow_holes: request.allow_holes,
+            results: Arc::new(BlockResults::new(request)),
             memory,
             stored_copies: StoredCopies::default(),
             started_at,
@@ -58,18 +60,32 @@ impl CallContext {
         self.get_outcome()
     }
 
-    /// Returns an outcome that is correct whatever the call's progress: no block of a read is a hit, and any block
-    /// of a store may be committed.
-    pub(super) fn create_fallback_outcome(&self, reason: Reason) -> Outcome {
-        let blocks = (0..self.keys.len()).map(|index| {
-            let (status, reason) = match self.operation {
-                Operation::Store => (Status::Unknown, reason),
-                _ if index == 0 || self.allow_holes => (reason.to_read_status(), reason),
-                _ => (Status::Skipped, Reason::BehindHole),
-            };
-            BlockOutcome { status, reason, member: None, source: None }
-        });
-        Outcome::from_blocks(blocks.collect())
+    /// Returns an outcome that is correct whatever the state machine does until it ends the call. The settled blocks keep
+    /// their results. No other block of a read is a hit, and any other block of a store may be committed.
+    pub(super) fn create_fallback_outcome(&self, reason: Reason, ring: &Ring) -> Outcome {
+        let status =
+            if self.operation == Operation::Store { Status::Unknown } else { reason.to_read_status() };
+        let mut outcome = self.results.create_outcome(reason, |_| status);
+        self.assign_owners(&mut outcome.blocks[..self.keys.len().min(HORIZON_BLOCKS)], ring);
+        outcome
+    }
+
+    /// Gives those of the leading `blocks` that have no member the owner of their run.
+    fn assign_owners(&self, blocks: &mut [BlockOutcome], ring: &Ring) {
+        let (ranking, (all_keys, positions, _)) =
+            (LazyCell::new(|| Ranking::new(ring)), self.keys.to_parts());
+        for run in ring.run_layout.split_chain(&self.keys.slice(..blocks.len())) {
+            let owner = LazyCell::new(|| {
+                let index = ranking.find_owner(all_keys[run.start].to_short_hash())?;
+                Some(Arc::new(ring.members[index].clone()))
+            });
+            let run_blocks =
+                &mut blocks[run.start.saturating_sub(positions.start)..run.end - positions.start];
+            run_blocks
+                .iter_mut()
+                .filter(|block| block.member.is_none())
+                .for_each(|block| block.member.clone_from(&owner));
+        }
     }
 
     pub(super) fn block_bytes(&self) -> usize {
@@ -96,3 +112,6 @@ impl CallContext {
             && self.memory.write(self.get_block_range(index).start + hasher.byte_count(), piece, hasher)
     }
 }
+
+#[cfg(test)]
+mod tests;

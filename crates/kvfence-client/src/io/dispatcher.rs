@@ -88,7 +88,9 @@ impl Dispatcher {
         match input {
             Input::StartCall(context, request) => {
                 self.update_credential(now);
-                let id = *context.id.get_or_init(|| self.state.handle_call(now, request));
+                let id = *context
+                    .id
+                    .get_or_init(|| self.state.handle_shared_call(now, context.results.clone(), request));
                 // Under the lock, so that each call that precedes `Input::Close` is listed by then, and after the
                 // start, so that an `Input::EndCall` for a listed call takes effect.
                 self.resources.deadlines.record_start(&context);
@@ -139,7 +141,8 @@ impl Dispatcher {
     /// Replaces a state machine that has panicked, because its invariants may no longer hold.
     fn restart(&mut self, new_call: Option<Arc<CallContext>>) {
         for context in std::mem::take(&mut self.calls).into_values().chain(new_call) {
-            let outcome = context.create_fallback_outcome(Reason::ConnectionFailed);
+            let outcome =
+                context.create_fallback_outcome(Reason::ConnectionFailed, &self.resources.get_ring());
             let effect = self.finish_call(context, outcome);
             self.add_effect(effect);
         }

@@ -24,8 +24,8 @@ use crate::sync::Mutex;
 
 /// A thread runs other threads' inputs this often in a row, and then returns to its own sockets.
 const MAX_FLUSH_ROUNDS: usize = 4;
-/// How long the state machine has to end a call. After that the call gets its fallback outcome, which forfeits its
-/// hits. The rest of the 50 ms after a deadline is for scheduling the caller's thread.
+/// How long the state machine has to end a call. After that the call gets its fallback outcome, which has only the
+/// settled blocks. The rest of the 50 ms after a deadline is for scheduling the caller's thread.
 const END_TIMEOUT: Duration = Duration::from_millis(20);
 /// How often a client with a token file compares the token's version. That reads no file.
 const TOKEN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -112,7 +112,8 @@ impl Driver {
     pub(crate) fn end_call<'a>(&self, context: &'a Arc<CallContext>, reason: Reason) -> &'a Arc<Outcome> {
         if !self.request_end(context, reason) {
             // The fallback outcome of a long chain takes as long as END_TIMEOUT, so the two must overlap.
-            let (requested_at, fallback) = (Instant::now(), context.create_fallback_outcome(reason));
+            let (requested_at, fallback) =
+                (Instant::now(), context.create_fallback_outcome(reason, &self.get_ring()));
             if context.wait_for_outcome(END_TIMEOUT.saturating_sub(requested_at.elapsed())).is_none() {
                 self.shared.resources.set_outcome(context, fallback);
                 self.force_end(context, reason);
@@ -134,7 +135,9 @@ impl Driver {
     /// precede this, so that the state machine ends the call before it sees any result of the revocation.
     fn force_end(&self, context: &CallContext, reason: Reason) {
         if context.outcome.get().is_none() {
-            self.shared.resources.set_outcome(context, context.create_fallback_outcome(reason));
+            self.shared
+                .resources
+                .set_outcome(context, context.create_fallback_outcome(reason, &self.get_ring()));
         }
         self.shared.resources.revoke_access(context);
     }

@@ -7,19 +7,20 @@ use std::time::Duration;
 
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::Batch;
-use kvfence_core::ring::{Epoch, Member, RunLayout};
+use kvfence_core::ring::{Epoch, RunLayout};
 use kvfence_core::time::Timestamp;
 
 use super::action::{CallId, CallRequest, NodeId};
+use super::results::BlockResults;
 use super::ring::View;
 use super::runs::Runs;
 use super::window::{Demand, NodeRoom, Transfer, Window};
-use crate::outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Status};
+use crate::outcome::{BlockSource, Outcome, Reason, Status};
 
 /// A request is repeated at most this often after its connection or its node was lost.
 pub(super) const MAX_RETRY_COUNT: u8 = 3;
 /// A call works on at most this many blocks beyond its settled ones, and one event settles about as many at most.
-pub(super) const HORIZON_BLOCKS: usize = 4096;
+pub(crate) const HORIZON_BLOCKS: usize = 4096;
 
 /// How many runs a call asks about at once. Unless it is parallel, it also asks a run's candidates one at a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,15 +34,11 @@ pub(super) enum Concurrency {
 
 #[derive(Clone)]
 struct Block {
-    /// The node that holds the block, or was asked last.
-    node: Option<NodeId>,
     /// Whether it needs no further search or reserve.
     is_located: bool,
     /// Whether it needs the client's link no longer.
     is_released: bool,
     retry_count: u8,
-    source: BlockSource,
-    result: Option<(Status, Reason)>,
 }
 
 /// An *index* counts within the caller's slice, and a *position* within the whole chain.
@@ -51,8 +48,9 @@ pub(super) struct Blocks {
     /// `None` while the call waits for the first ring. It then has no runs.
     run_layout: Option<RunLayout>,
     blocks: Vec<Block>,
-    /// The blocks' nodes, which the outcome names even after their removal.
-    members: BTreeMap<NodeId, Arc<Member>>,
+    results: Arc<BlockResults>,
+    /// The nodes that `results` has.
+    epochs: BTreeMap<NodeId, Epoch>,
     runs: Runs,
     first_position: usize,
     /// The number of leading runs that have begun, and those of them that need a decision.
@@ -75,22 +73,16 @@ pub(super) struct Blocks {
 }
 
 impl Blocks {
-    pub(super) fn new(call: CallId, request: CallRequest, view: &View) -> Self {
+    pub(super) fn new(call: CallId, request: CallRequest, results: Arc<BlockResults>, view: &View) -> Self {
         let (_, slice, _) = request.keys.to_parts();
         let run_layout = (!view.nodes().is_empty()).then(|| view.ring().run_layout);
-        let block = Block {
-            node: None,
-            is_located: false,
-            is_released: false,
-            retry_count: 0,
-            source: BlockSource::Node,
-            result: None,
-        };
+        let block = Block { is_located: false, is_released: false, retry_count: 0 };
         Self {
             call,
             run_layout,
             blocks: vec![block; slice.len()],
-            members: BTreeMap::new(),
+            results,
+            epochs: BTreeMap::new(),
             runs: Runs::new(&request.keys, run_layout),
             first_position: slice.start,
             started_run_count: 0,
@@ -116,6 +108,10 @@ impl Blocks {
         &self.request
     }
 
+    pub(super) fn results(&self) -> &Arc<BlockResults> {
+        &self.results
+    }
+
     pub(super) fn run_layout(&self) -> Option<RunLayout> {
         self.run_layout
     }
@@ -133,7 +129,7 @@ impl Blocks {
     }
 
     pub(super) fn stops_at_hole(&self) -> bool {
-        self.request.operation != Operation::Store && !self.request.allow_holes
+        self.results.stops_at_hole()
     }
 
     pub(super) fn get_position(&self, index: usize) -> usize {
@@ -175,49 +171,56 @@ impl Blocks {
 
     /// Panics if block `index` has no node yet.
     pub(super) fn get_node(&self, index: usize) -> NodeId {
-        self.blocks[index].node.expect("the block has a node")
+        self.results.get(index).node.expect("the block has a node")
     }
 
     /// `view` must have `node`, unless the call has added it.
     pub(super) fn set_node(&mut self, index: usize, node: NodeId, view: &View) {
-        if self.blocks[index].result.is_none() && self.blocks[index].node.replace(node) != Some(node) {
+        let block = self.results.get(index);
+        if block.result.is_none() && block.node != Some(node) {
             self.add_member(node, view);
+            self.restore_node(index, node);
         }
     }
 
     /// Like [`Self::set_node`] for a node that the call has added, which the ring may have lost since.
     pub(super) fn restore_node(&mut self, index: usize, node: NodeId) {
-        if self.blocks[index].result.is_none() {
-            self.blocks[index].node = Some(node);
+        if self.results.get(index).result.is_none() {
+            self.results.update(index, |block| block.node = Some(node));
         }
     }
 
     /// Lets the outcome name `node`, even after its removal.
     pub(super) fn add_member(&mut self, node: NodeId, view: &View) {
-        self.members.entry(node).or_insert_with(|| view.get_member(node).clone());
+        self.epochs.entry(node).or_insert_with(|| {
+            self.results.add_member(node, view.get_member(node).clone());
+            view.get_member(node).epoch
+        });
     }
 
     /// Gives the blocks within the first horizon that have no node the owner of their run.
     pub(super) fn assign_owners(&mut self, view: &View) {
         for run_index in 0..self.count_first_runs() {
             let run = self.get_run(run_index);
-            if self.blocks[run.clone()].iter().any(|block| block.node.is_none())
+            if run.clone().any(|index| self.results.get(index).node.is_none())
                 && let Some(owner) = view.find_owner(&self.get_run_keys(run.start)[0])
             {
                 self.add_member(owner, view);
-                self.blocks[run].iter_mut().for_each(|block| _ = block.node.get_or_insert(owner));
+                run.for_each(|index| self.results.update(index, |block| _ = block.node.get_or_insert(owner)));
             }
         }
     }
 
     pub(super) fn set_source(&mut self, index: usize, source: BlockSource) {
-        self.blocks[index].source = source;
+        self.results.update(index, |block| block.source = source);
     }
 
     /// Whether `node` has sent a hit.
     pub(super) fn has_block_from(&self, node: NodeId) -> bool {
         let expected = (Some(node), BlockSource::Node, Some((Status::Hit, Reason::Ok)));
-        self.blocks.iter().any(|block| (block.node, block.source, block.result) == expected)
+        (0..self.len())
+            .map(|index| self.results.get(index))
+            .any(|block| (block.node, block.source, block.result) == expected)
     }
 
     /// Whether work on block `index` can still change the outcome.
@@ -295,8 +298,8 @@ impl Blocks {
 
     /// Settles block `index`. A settled block never changes.
     pub(super) fn record_result(&mut self, index: usize, status: Status, reason: Reason) {
-        if self.blocks[index].result.is_none() {
-            self.blocks[index].result = Some((status, reason));
+        if self.results.get(index).result.is_none() {
+            self.results.update(index, |block| block.result = Some((status, reason)));
             self.set_located(index, true);
             self.release_block(index);
             self.skipped_count = if reason == Reason::Ok { 0 } else { self.skipped_count + 1 };
@@ -389,7 +392,7 @@ impl Blocks {
             skipped_count: self.skipped_count,
             run_length: (self.runs.get(self.find_run(self.frontier)).map_or(0, |run| run.len()))
                 .max(self.run_layout.map_or(0, |layout| layout.run_length.into())),
-            node: self.blocks.get(first_gap).and_then(|block| block.node),
+            node: (first_gap < self.len()).then(|| self.results.get(first_gap).node).flatten(),
             node_delay: self.node_delay,
         }
     }
@@ -407,8 +410,8 @@ impl Blocks {
 
     /// Returns the status of block `index` and its node's epoch, once it is settled.
     pub(super) fn find_result(&self, index: usize) -> Option<(Status, Epoch)> {
-        let block = &self.blocks[index];
-        Some((block.result?.0, self.members[&block.node?].epoch))
+        let block = self.results.get(index);
+        Some((block.result?.0, self.epochs[&block.node?]))
     }
 
     /// Returns the index of the first block that is not located.
@@ -420,8 +423,9 @@ impl Blocks {
 
     /// Returns the index of the first block that is not settled.
     pub(super) fn count_settled_blocks(&mut self) -> usize {
-        self.settled_count +=
-            self.blocks[self.settled_count..].iter().take_while(|block| block.result.is_some()).count();
+        self.settled_count += (self.settled_count..self.len())
+            .take_while(|&index| self.results.get(index).result.is_some())
+            .count();
         self.settled_count
     }
 
@@ -437,18 +441,6 @@ impl Blocks {
 
     /// Returns the outcome in which each unsettled block has `reason`, and the status that `get_status` gives its index.
     pub(super) fn create_outcome(&self, reason: Reason, get_status: impl Fn(usize) -> Status) -> Outcome {
-        let mut is_behind_hole = false;
-        let blocks = self.blocks.iter().enumerate().map(|(index, block)| {
-            let (status, reason) = if is_behind_hole {
-                (Status::Skipped, Reason::BehindHole)
-            } else {
-                block.result.unwrap_or_else(|| (get_status(index), reason))
-            };
-            is_behind_hole = self.stops_at_hole() && status != Status::Hit;
-            let is_restored = status == Status::Hit && self.request.operation == Operation::Restore;
-            let member = block.node.map(|node| self.members[&node].clone());
-            BlockOutcome { status, reason, member, source: is_restored.then_some(block.source) }
-        });
-        Outcome::from_blocks(blocks.collect())
+        self.results.create_outcome(reason, get_status)
     }
 }

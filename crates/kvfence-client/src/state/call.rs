@@ -1,11 +1,14 @@
 //! A running call of either kind.
 
+use std::sync::Arc;
+
 use super::action::{CallId, CallRequest};
 use super::answers::Decision;
 use super::blocks::{Blocks, Concurrency, HORIZON_BLOCKS};
 use super::context::{Context, Failure};
 use super::pool::AwaitedBlocks;
 use super::restore::Restore;
+use super::results::BlockResults;
 use super::store::Store;
 use crate::outcome::{Operation, Outcome, Reason};
 
@@ -16,8 +19,13 @@ pub(super) enum Call {
 }
 
 impl Call {
-    pub(super) fn new(id: CallId, request: CallRequest, context: &Context) -> Self {
-        let blocks = Blocks::new(id, request, &context.view);
+    pub(super) fn new(
+        id: CallId,
+        request: CallRequest,
+        results: Arc<BlockResults>,
+        context: &Context,
+    ) -> Self {
+        let blocks = Blocks::new(id, request, results, &context.view);
         match blocks.request().operation {
             Operation::Store => Self::Store(Store::new(blocks)),
             _ => Self::Restore(Restore::new(blocks)),

@@ -29,6 +29,7 @@ use super::health::BreakerAction;
 use super::pool::{AwaitedBlocks, Pending};
 use super::reports::{CallerReport, Reports};
 use super::restore::Restore;
+use super::results::BlockResults;
 use super::store::{Store, find_upload_room};
 use super::timers::Timer;
 use crate::outcome::{Reason, Status};
@@ -122,10 +123,20 @@ impl State {
 
     /// Starts a call. Exactly one `Action::Finish` follows, at the latest after `handle_call_end`.
     pub fn handle_call(&mut self, now: Timestamp, request: CallRequest) -> CallId {
+        self.handle_shared_call(now, Arc::new(BlockResults::new(&request)), request)
+    }
+
+    /// Like [`Self::handle_call`], and records the call's progress in the new `results`.
+    pub(crate) fn handle_shared_call(
+        &mut self,
+        now: Timestamp,
+        results: Arc<BlockResults>,
+        request: CallRequest,
+    ) -> CallId {
         self.process_event(now, |state| {
             state.last_call_id += 1;
             let id = CallId(state.last_call_id);
-            state.start_call(id, request);
+            state.start_call(id, request, results);
             if state.is_closed {
                 state.finish_call(id, Reason::ClientClosed);
             } else if state.calls.len() > MAX_CALL_COUNT {
@@ -332,8 +343,8 @@ impl State {
     }
 
     /// Splits the call's blocks into the runs of the current ring.
-    fn start_call(&mut self, id: CallId, request: CallRequest) {
-        let (mut call, now) = (Call::new(id, request, &self.context), self.context.now);
+    fn start_call(&mut self, id: CallId, request: CallRequest, results: Arc<BlockResults>) {
+        let (mut call, now) = (Call::new(id, request, results, &self.context), self.context.now);
         if call.blocks().run_layout().is_some()
             && let Some(window) = self.context.find_window(call.blocks().request().operation)
         {

@@ -33,6 +33,7 @@ mod peak_rate;
 mod pool;
 mod reports;
 mod restore;
+mod results;
 mod retry_delay;
 mod ring;
 mod runs;
@@ -44,8 +45,10 @@ pub use action::{
     Action, CallId, CallRequest, ConnectionId, Notice, ReportSettings, RingOffer, Settings, TICK,
 };
 pub use balance::CacheRule;
+pub(crate) use blocks::HORIZON_BLOCKS;
 pub use link_peers::{Progress, ProgressReport};
 pub use machine::State;
 pub use pool::Targets;
 pub use reports::CallerReport;
+pub(crate) use results::BlockResults;
 pub(crate) use retry_delay::compute_retry_delay;

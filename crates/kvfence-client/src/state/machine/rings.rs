@@ -87,7 +87,7 @@ impl State {
         for id in Vec::<CallId>::from_iter(calls.map(|(&id, _)| id)) {
             let blocks = self.calls[&id].blocks();
             match blocks.run_layout() {
-                None => self.start_call(id, blocks.request().clone()),
+                None => self.start_call(id, blocks.request().clone(), blocks.results().clone()),
                 // Its runs mean nothing in this ring, which has none of the earlier members.
                 Some(_) => self.finish_call(id, Reason::EpochRemoved),
             }
