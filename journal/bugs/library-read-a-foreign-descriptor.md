@@ -8,3 +8,12 @@
 - **Options.** A separate build command would leave `cargo build --workspace` wrong. Tokio cannot start its I/O driver without the signal driver.
 - **Tests.** `client_of_a_daemon_reads_none_of_its_other_descriptors`, `no_crate_of_the_workspace_enables_signals_in_tokio`.
 - **Cost.** One more dependency of the executable.
+
+## Descriptors that were closed after `close()`
+
+The developer (a model) found this instance of the same kind. The manual tells an application to close its clients before it closes descriptors wholesale, but the client's threads
+closed theirs only after `close()` had returned. They could then close a number that the application had reused.
+
+- **Fix.** Each thread that may own descriptors is counted. The close of the process's last client waits for them, at most 1 s, because a name lookup can hang.
+- **Tests.** `last_client_has_closed_its_descriptors_when_it_is_freed`, `test_close_of_the_last_client_returns_after_its_descriptors_are_closed`.
+- **Not covered.** The thread that follows a token or certificate file opens it for microseconds four times a second, until the Python object is freed.

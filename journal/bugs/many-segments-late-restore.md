@@ -24,3 +24,12 @@ An independent tester (a model) then restored into 327,680 ctypes arrays, and 5 
 - **Fix.** The binding exports buffers through Python's C API. The same 6 calls returned before their deadline.
 - **Test.** `test_long_list_of_ctypes_arrays_starts_no_garbage_collection`.
 - **Cost.** The unsafe code in `export.rs`.
+
+## Millions of segments with a short timeout
+
+An independent tester (a model) measured a median lateness of 59 to 105 ms in C, at the limit of 1,048,576 segments, and of 98 to 260 ms in Python with 5 million.
+
+- **Cause.** Each Python call built two lists of all segments. Each C call sorted them without a look at the deadline.
+- **Fix.** `Segments` holds the table that the I/O threads use, and its calls share that. In C, the sort splits at the median down to 65,536 segments, and ends at the deadline between two steps.
+- **Tests.** `test_short_calls_with_millions_of_segments_meet_their_deadline`, `search_of_many_ranges_finds_an_overlap_or_ends_at_its_deadline`.
+- **Cost.** A `Segments` takes 24 bytes for each range instead of 16. A C restore of over 65,536 segments that times out in the sort does not report an overlap.

@@ -127,6 +127,28 @@ def test_restore_into_millions_of_segments_meets_its_deadline():
         assert 0.49 <= time.monotonic() - started_at <= 0.5 + DEADLINE_ALLOWANCE
 
 
+def test_short_calls_with_millions_of_segments_meet_their_deadline(client, tenant):
+    regions = kvfence.Regions([bytearray(65536) for _ in range(128)])
+    segments = regions.select_pages(range(65536), 1)
+    keys = kvfence.Identity(tenant, "v1", "layout").derive_keys(range(256 * 4))
+    for submit in (client.submit_restore, client.submit_store):
+        started_at = time.thread_time()
+        submit(keys, segments, 0).result()
+        assert time.thread_time() - started_at < DEADLINE_ALLOWANCE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one thread ends the calls, block by block")
+def test_burst_of_long_calls_meets_its_deadline():
+    keys = kvfence.Identity("acme", "v1", "layout", block_tokens=1).derive_keys(range(1 << 15))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        client = kvfence.Client([f"127.0.0.1:{listener.getsockname()[1]}"], stall_timeout=30)
+        deadline = time.monotonic() + 1
+        handles = [client.submit_lookup(keys, max(0, deadline - time.monotonic())) for _ in range(1000)]
+        while not all(handle.done() for handle in handles):
+            time.sleep(0.001)
+        assert time.monotonic() <= deadline + DEADLINE_ALLOWANCE
+
+
 def test_background_store_copies_millions_of_segments(client, tenant):
     page_ids = random.Random(1).sample(range(65536), 65536)
     regions = kvfence.Regions([random.Random(index).randbytes(len(page_ids)) for index in range(128)])

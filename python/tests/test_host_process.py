@@ -43,6 +43,17 @@ while list_entries("fd") != descriptors or len(list_entries("task") - threads) >
 """)
 
 
+def test_close_of_the_last_client_returns_after_its_descriptors_are_closed(run_program):
+    run_program("""
+descriptors = list_entries("fd")
+for _ in range(20):
+    client = use_client()
+    handles = [client.submit_lookup(keys), client.submit_background_store(keys, bytes(64))]
+    client.close()
+    assert list_entries("fd") == descriptors
+""")
+
+
 def test_unpolled_handles_keep_no_descriptor_of_a_closed_client(run_program):
     run_program("""
 descriptors, threads = list_entries("fd"), list_entries("task")

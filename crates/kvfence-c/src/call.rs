@@ -2,13 +2,14 @@
 
 use std::ffi::c_void;
 use std::ptr::null;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfence_client::bindings::{ProcessLocal, find_overlap};
+use kvfence_client::bindings::{DeadlinePassed, ProcessLocal, find_overlap};
 use kvfence_client::{Call, CallOptions, Destination, LookupMode, Operation, Segment, Source};
 
 use crate::arguments::{convert_timeout, read_array, read_options, require_pointer, write_handle};
-use crate::client::{KvfenceClient, get_client};
+use crate::client::{KvfenceClient, ThreadOwner, get_client};
 use crate::error::{KvfenceError, Result, drop_guarded, run_guarded};
 use crate::keys::KvfenceKeys;
 use crate::outcome::KvfenceOutcome;
@@ -21,7 +22,7 @@ pub const KVFENCE_CALL_RECHECK: u64 = 2;
 pub const KVFENCE_WAIT_UNTIL_DONE: u64 = 0xFFFF_FFFF_FFFF_FFFF;
 
 const MIN_CALL_OPTIONS_BYTES: usize = 24;
-/// Bounds the search for an overlap, which no deadline interrupts.
+/// Bounds the copies of the list, which no deadline interrupts.
 const MAX_SEGMENT_COUNT: usize = 1 << 20;
 
 /// The settings of one call.
@@ -51,11 +52,12 @@ struct StartedCall {
     call: Call,
     /// Cancels the call when it is dropped.
     _pending: Box<dyn Send + Sync>,
+    _owner: Arc<ThreadOwner>,
 }
 
 impl StartedCall {
-    fn new<B: Send + Sync + 'static>(pending: kvfence_client::Pending<B>) -> Self {
-        Self { call: pending.call().clone(), _pending: Box::new(pending) }
+    fn new<B: Send + Sync + 'static>(pending: kvfence_client::Pending<B>, owner: &Arc<ThreadOwner>) -> Self {
+        Self { call: pending.call().clone(), _pending: Box::new(pending), _owner: owner.clone() }
     }
 }
 
@@ -106,7 +108,7 @@ impl Request<'_> {
 
     unsafe fn start_call(&self) -> Result<StartedCall> {
         let started_at = Instant::now();
-        let (client, keys) = (get_client(self.client)?, &require_pointer("keys", self.keys)?.0);
+        let ((client, owner), keys) = (get_client(self.client)?, &require_pointer("keys", self.keys)?.0);
         // SAFETY: the header's contract for pointers.
         let (KvfenceCallOptions { timeout_us, flags, .. }, buffer) =
             unsafe { (read_options(self.options, MIN_CALL_OPTIONS_BYTES)?, self.read_buffer()?) };
@@ -125,20 +127,33 @@ impl Request<'_> {
                 // With an overlap, one block could overwrite another that has already been verified.
                 let ranges =
                     buffer.0.iter().map(|part| part.address.addr()..part.address.addr() + part.length);
-                if let Some(address) = find_overlap(ranges) {
-                    return Err(KvfenceError::from_argument(format!(
-                        "segments overlap at address {address:#x}"
-                    )));
+                match find_overlap(ranges, Some(started_at + timeout)) {
+                    Ok(None) => StartedCall::new(
+                        client.submit_restore_since(keys, buffer, options, started_at)?,
+                        owner,
+                    ),
+                    Ok(Some(address)) => {
+                        return Err(KvfenceError::from_argument(format!(
+                            "segments overlap at address {address:#x}"
+                        )));
+                    }
+                    Err(DeadlinePassed) => {
+                        let byte_count =
+                            buffer.0.iter().map(|part| part.length).fold(0, usize::saturating_add);
+                        StartedCall::new(
+                            client.create_expired_restore(keys, byte_count, options, started_at)?,
+                            owner,
+                        )
+                    }
                 }
-                StartedCall::new(client.submit_restore_since(keys, buffer, options, started_at)?)
             }
             Operation::Store => {
-                StartedCall::new(client.submit_store_since(keys, buffer, options, started_at)?)
+                StartedCall::new(client.submit_store_since(keys, buffer, options, started_at)?, owner)
             }
             _ => {
                 let is_recheck = flags & KVFENCE_CALL_RECHECK != 0;
                 let mode = if is_recheck { LookupMode::Recheck } else { LookupMode::Reported };
-                StartedCall::new(client.submit_lookup_since(keys, options, mode, started_at))
+                StartedCall::new(client.submit_lookup_since(keys, options, mode, started_at), owner)
             }
         })
     }

@@ -2,8 +2,12 @@
 
 use std::ffi::c_char;
 use std::path::Path;
+use std::sync::Arc;
 
-use kvfence_client::bindings::{MAX_CONNECTIONS_PER_NODE, MAX_THREAD_COUNT, ProcessLocal, check_seeds};
+use kvfence_client::bindings::{
+    DescriptorGuard, Holder, MAX_CONNECTIONS_PER_NODE, MAX_THREAD_COUNT, ProcessLocal, check_seeds,
+    wait_for_descriptor_release,
+};
 use kvfence_client::{Client, ClientConfig, ClientTls, Runtime, TokenFile};
 use kvfence_core::identity::check_range;
 
@@ -16,15 +20,25 @@ pub const KVFENCE_HOST_CACHE_OFF: i64 = -1;
 const MIN_CLIENT_OPTIONS_BYTES: usize = 96;
 
 /// A client of one cluster, with its own threads and connections.
-pub struct KvfenceClient(ProcessLocal<Client>);
+pub struct KvfenceClient(ProcessLocal<(Client, Arc<ThreadOwner>)>);
 
-impl Drop for KvfenceClient {
+/// A client and its started calls share it. The last of them waits until the threads have closed their descriptors.
+pub(crate) struct ThreadOwner(Option<DescriptorGuard>);
+
+impl Drop for ThreadOwner {
     fn drop(&mut self) {
-        self.0.get().map(Client::cancel_calls_and_close);
+        self.0 = None;
+        wait_for_descriptor_release();
     }
 }
 
-pub(crate) fn get_client(client: Option<&KvfenceClient>) -> Result<&Client> {
+impl Drop for KvfenceClient {
+    fn drop(&mut self) {
+        self.0.get().inspect(|(client, _)| client.cancel_calls_and_close());
+    }
+}
+
+pub(crate) fn get_client(client: Option<&KvfenceClient>) -> Result<&(Client, Arc<ThreadOwner>)> {
     require_pointer("client", client)?.0.get().ok_or_else(|| KvfenceError::from_forked_handle("client"))
 }
 
@@ -116,9 +130,10 @@ pub unsafe extern "C" fn kvfence_client_create(
         write_handle(output, || {
             let options = read_options(options, MIN_CLIENT_OPTIONS_BYTES)?;
             let config = create_config(&options)?;
+            let owner = Arc::new(ThreadOwner(Some(DescriptorGuard::new(Holder::Application))));
             let runtime =
                 Runtime::new(convert_count("thread_count", options.thread_count, MAX_THREAD_COUNT)?)?;
-            Ok(Some(KvfenceClient(ProcessLocal::new(Client::with_runtime(config, &runtime)))))
+            Ok(Some(KvfenceClient(ProcessLocal::new((Client::with_runtime(config, &runtime), owner)))))
         })
     }
 }
@@ -127,7 +142,7 @@ pub unsafe extern "C" fn kvfence_client_create(
 /// buffers. Later calls end with `KVFENCE_REASON_CLIENT_CLOSED`.
 #[unsafe(no_mangle)]
 pub extern "C" fn kvfence_client_close(client: Option<&KvfenceClient>) -> *mut KvfenceError {
-    run_guarded(|| get_client(client).map(Client::cancel_calls_and_close))
+    run_guarded(|| get_client(client).map(|(client, _)| client.cancel_calls_and_close()))
 }
 
 /// Closes and frees a client. Its calls stay valid until they are freed, and its threads end with the last of them.

@@ -1,6 +1,7 @@
 // Tests the library in the life cycle of a process. Usage: process SCENARIO SEEDS.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <netdb.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -97,6 +98,20 @@ static void test_daemon(void) {
     }
 }
 
+static int count_descriptors(void) {
+    int descriptor_count = 0;
+    for (int descriptor = 1023; descriptor >= 0; descriptor--) descriptor_count += fcntl(descriptor, F_GETFD) >= 0;
+    return descriptor_count;
+}
+
+static void test_free_closes_descriptors(void) {
+    int descriptor_count = count_descriptors();
+    for (int round = 0; round < 20; round++) {
+        use_and_free_client();
+        CHECK(count_descriptors() == descriptor_count);
+    }
+}
+
 static void test_fork_during_lookup(void) {
     KvfenceClientOptions options = {.size = sizeof options, .seeds = "localhost:1"};
     KvfenceClient *client;
@@ -118,6 +133,8 @@ int main(int argument_count, char **arguments) {
     sem_init(&lookup_starts, 0, 0);
     if (strcmp(arguments[1], "daemon") == 0) {
         test_daemon();
+    } else if (strcmp(arguments[1], "free") == 0) {
+        test_free_closes_descriptors();
     } else if (strcmp(arguments[1], "lookup") == 0) {
         test_fork_during_lookup();
     } else if (strcmp(arguments[1], "process-id") == 0) {

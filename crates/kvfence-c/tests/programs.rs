@@ -97,6 +97,11 @@ fn client_of_a_daemon_reads_none_of_its_other_descriptors() {
 }
 
 #[test]
+fn last_client_has_closed_its_descriptors_when_it_is_freed() {
+    run_process_scenario("free");
+}
+
+#[test]
 fn child_that_is_forked_during_a_name_lookup_resolves_names() {
     run_process_scenario("lookup");
 }

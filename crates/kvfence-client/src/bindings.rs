@@ -1,9 +1,12 @@
 //! What the Python and C bindings share.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+pub use kvfence_net::descriptors::{DescriptorGuard, Holder, wait_for_descriptor_release};
 use kvfence_net::fork::get_process_key;
+
+pub use crate::memory::SegmentTable;
 
 /// The longest timeout that a binding accepts.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
@@ -25,11 +28,34 @@ pub fn check_seeds(seeds: &[String]) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns an address that is in two of `ranges`.
-pub fn find_overlap(ranges: impl Iterator<Item = Range<usize>>) -> Option<usize> {
-    let mut sorted: Vec<_> = ranges.filter(|range| !range.is_empty()).collect();
-    sorted.sort_by_key(|range| range.start);
-    sorted.windows(2).find(|pair| pair[0].end > pair[1].start).map(|pair| pair[1].start)
+/// The search for an overlap has reached its deadline.
+#[derive(Debug, PartialEq, Eq)]
+pub struct DeadlinePassed;
+
+/// Returns an address that is in two of `ranges`. Up to 65,536 ranges are searched whatever the `deadline`.
+pub fn find_overlap(
+    ranges: impl Iterator<Item = Range<usize>>,
+    deadline: Option<Instant>,
+) -> Result<Option<usize>, DeadlinePassed> {
+    let mut sorted = Vec::with_capacity(ranges.size_hint().0);
+    sorted.extend(ranges.filter(|range| !range.is_empty()));
+    sort_ranges(&mut sorted, deadline)?;
+    Ok(sorted.windows(2).find(|pair| pair[0].end > pair[1].start).map(|pair| pair[1].start))
+}
+
+fn sort_ranges(ranges: &mut [Range<usize>], deadline: Option<Instant>) -> Result<(), DeadlinePassed> {
+    const MAX_STEP_RANGE_COUNT: usize = 1 << 16;
+    match deadline.filter(|_| ranges.len() > MAX_STEP_RANGE_COUNT) {
+        None => ranges.sort_by_key(|range| range.start),
+        Some(_) if ranges.is_sorted_by_key(|range| range.start) => {}
+        Some(time) if Instant::now() >= time => return Err(DeadlinePassed),
+        Some(_) => {
+            let (lower, _, upper) = ranges.select_nth_unstable_by_key(ranges.len() / 2, |range| range.start);
+            sort_ranges(lower, deadline)?;
+            sort_ranges(upper, deadline)?;
+        }
+    }
+    Ok(())
 }
 
 /// A value that only the process that created it can reach or drop.
@@ -59,5 +85,24 @@ impl<T> Drop for ProcessLocal<T> {
         if self.get().is_none() {
             std::mem::forget(self.value.take());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_of_many_ranges_finds_an_overlap_or_ends_at_its_deadline() {
+        const RANGE_COUNT: usize = 1 << 18;
+        let ranges =
+            (0..RANGE_COUNT).map(|index| index * 40_503 % RANGE_COUNT * 8).map(|start| start..start + 8);
+        let deadline = Some(Instant::now() + MAX_TIMEOUT);
+        assert_eq!(find_overlap(ranges.clone(), deadline), Ok(None));
+        for address in [4, RANGE_COUNT * 4 - 4, RANGE_COUNT * 4 + 4, RANGE_COUNT * 8 - 4] {
+            let ranges = ranges.clone().chain(std::iter::once(address..address + 1));
+            assert_eq!(find_overlap(ranges, deadline), Ok(Some(address)));
+        }
+        assert_eq!(find_overlap(ranges, Some(Instant::now())), Err(DeadlinePassed));
     }
 }

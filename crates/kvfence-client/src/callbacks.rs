@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
-use kvfence_net::spawn_thread;
+use kvfence_net::spawn_client_thread;
 use tokio::runtime::Handle;
 
 use crate::sync::Mutex;
@@ -42,7 +42,7 @@ pub(crate) struct CallbackPool {
 impl CallbackPool {
     pub(crate) fn new(runtime: Handle) -> io::Result<Arc<Self>> {
         let (resident_thread, wakeups) = channel::<Arc<Self>>();
-        spawn_thread(THREAD_NAME, move || wakeups.into_iter().for_each(Self::run_callbacks))?;
+        spawn_client_thread(THREAD_NAME, move || wakeups.into_iter().for_each(Self::run_callbacks))?;
         Ok(Arc::new(Self { runtime, resident_thread, queue: Mutex::default() }))
     }
 
@@ -85,7 +85,8 @@ impl CallbackPool {
             if queue.started_count == started_count && queue.busy_count == queue.thread_count {
                 // After a failure, the next round tries again.
                 let pool = self.clone();
-                queue.thread_count += usize::from(spawn_thread(THREAD_NAME, || pool.run_callbacks()).is_ok());
+                queue.thread_count +=
+                    usize::from(spawn_client_thread(THREAD_NAME, || pool.run_callbacks()).is_ok());
             }
         }
     }

@@ -139,8 +139,22 @@ impl Client {
         started_at: Instant,
     ) -> Result<Pending<B>, UsageError> {
         // SAFETY: `Pending` releases `buffer` only after the call has ended.
-        let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
+        let memory = unsafe { CallerMemory::from_table(buffer.get_table_mut()) };
         Ok(Pending { guard: self.start_call(Operation::Restore, keys, memory, options, started_at)?, buffer })
+    }
+
+    /// Returns a restore into `byte_count` bytes whose deadline has passed during the check of its segments.
+    #[doc(hidden)]
+    pub fn create_expired_restore(
+        &self,
+        keys: &KeyChain,
+        byte_count: usize,
+        options: CallOptions,
+        started_at: Instant,
+    ) -> Result<Pending<()>, UsageError> {
+        check_buffer_size(Operation::Restore, keys, byte_count)?;
+        let context = self.driver.create_expired_restore(keys, options, started_at);
+        Ok(Pending { guard: CancelOnDrop(Call { driver: self.driver.clone(), context }), buffer: () })
     }
 
     /// Starts a [`Self::store`] in the background.
@@ -163,7 +177,7 @@ impl Client {
         started_at: Instant,
     ) -> Result<Pending<B>, UsageError> {
         // SAFETY: `Pending` releases `buffer` only after the call has ended.
-        let memory = unsafe { CallerMemory::new(buffer.get_segments()) };
+        let memory = unsafe { CallerMemory::from_table(buffer.get_table()) };
         Ok(Pending { guard: self.start_call(Operation::Store, keys, memory, options, started_at)?, buffer })
     }
 

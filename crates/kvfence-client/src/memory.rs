@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kvfence_core::checksum::BlockHasher;
@@ -46,6 +47,12 @@ impl From<&mut [u8]> for Segment {
 pub unsafe trait Source: Send + 'static {
     /// Returns the memory.
     fn get_segments(&self) -> Vec<Segment>;
+
+    /// Returns the same memory. A value with millions of segments prepares this once.
+    #[doc(hidden)]
+    fn get_table(&self) -> SegmentTable {
+        SegmentTable::from_iter(self.get_segments())
+    }
 }
 
 /// Owned memory that a background restore writes. Its segments are concatenated.
@@ -61,6 +68,12 @@ pub unsafe trait Source: Send + 'static {
 pub unsafe trait Destination: Send + 'static {
     /// Returns the memory.
     fn get_segments_mut(&mut self) -> Vec<Segment>;
+
+    /// See [`Source::get_table`].
+    #[doc(hidden)]
+    fn get_table_mut(&mut self) -> SegmentTable {
+        SegmentTable::from_iter(self.get_segments_mut())
+    }
 }
 
 // SAFETY: a vector owns its heap memory, and a move neither moves that nor invalidates pointers to it.
@@ -78,26 +91,47 @@ unsafe impl Destination for Vec<u8> {
     }
 }
 
+/// The concatenated segments that are not empty, each with the offset of its end. Clones share the list.
+#[derive(Clone, Default)]
+pub struct SegmentTable(Arc<Vec<(usize, Segment)>>);
+
+impl FromIterator<Segment> for SegmentTable {
+    fn from_iter<T: IntoIterator<Item = Segment>>(segments: T) -> Self {
+        let (segments, mut byte_count) = (segments.into_iter(), 0usize);
+        let mut entries = Vec::with_capacity(segments.size_hint().0);
+        entries.extend(segments.filter(|segment| segment.length > 0).map(|segment| {
+            byte_count = byte_count.saturating_add(segment.length);
+            (byte_count, segment)
+        }));
+        Self(Arc::new(entries))
+    }
+}
+
+impl SegmentTable {
+    /// The total length, or `usize::MAX` if that overflows.
+    pub fn byte_count(&self) -> usize {
+        self.0.last().map_or(0, |(end, _)| *end)
+    }
+
+    /// Returns the parts of the segments that cover `range`.
+    pub fn find_pieces(&self, range: Range<usize>) -> impl Iterator<Item = Segment> + Clone {
+        let first = self.0.partition_point(|(end, _)| *end <= range.start);
+        self.0[first..].iter().map_while(move |(end, segment)| {
+            let start = end - segment.length;
+            let piece = range.start.max(start)..range.end.min(*end);
+            let address = segment.address.wrapping_add(piece.start - start);
+            (!piece.is_empty()).then_some(Segment { address, length: piece.len() })
+        })
+    }
+}
+
 /// Revocable access to concatenated segments.
 pub(crate) struct CallerMemory {
-    /// Each segment with the offset of its end.
-    segments: Vec<(usize, Segment)>,
+    segments: SegmentTable,
     pub(crate) access: AccessControl,
-    byte_count: usize,
     /// The end addresses of huge pages that [`Self::prefault`] has handled, by page number modulo the length. Small
     /// blocks share a page, and each query of the kernel costs as much as copying one.
     prefaulted_pages: [AtomicUsize; 32],
-}
-
-/// Returns the parts of `segments` that cover `range`.
-fn find_pieces(segments: &[(usize, Segment)], range: Range<usize>) -> impl Iterator<Item = Segment> + Clone {
-    let first = segments.partition_point(|(end, _)| *end <= range.start);
-    segments[first..].iter().map_while(move |(end, segment)| {
-        let start = end - segment.length;
-        let piece = range.start.max(start)..range.end.min(*end);
-        let address = segment.address.wrapping_add(piece.start - start);
-        (!piece.is_empty()).then_some(Segment { address, length: piece.len() })
-    })
 }
 
 impl CallerMemory {
@@ -105,27 +139,29 @@ impl CallerMemory {
     /// Until `access` is released, `segments` must meet the contract of [`Source`] if the
     /// call reads them, and that of [`Destination`] if it writes them.
     pub(crate) unsafe fn new(segments: impl IntoIterator<Item = Segment>) -> Self {
-        let mut byte_count = 0usize;
-        let segments = segments.into_iter().filter(|segment| segment.length > 0).map(|segment| {
-            byte_count = byte_count.saturating_add(segment.length);
-            (byte_count, segment)
-        });
-        Self { segments: segments.collect(), byte_count, ..Self::create_empty() }
+        // SAFETY: the caller's contract.
+        unsafe { Self::from_table(SegmentTable::from_iter(segments)) }
+    }
+
+    /// # Safety
+    /// As for [`Self::new`].
+    pub(crate) unsafe fn from_table(segments: SegmentTable) -> Self {
+        Self { segments, access: AccessControl::default(), prefaulted_pages: Default::default() }
     }
 
     pub(crate) fn create_empty() -> Self {
-        let (segments, access, prefaulted_pages) = Default::default();
-        Self { segments, access, byte_count: 0, prefaulted_pages }
+        // SAFETY: there is no segment.
+        unsafe { Self::from_table(SegmentTable::default()) }
     }
 
     pub(crate) fn byte_count(&self) -> usize {
-        self.byte_count
+        self.segments.byte_count()
     }
 
     /// Faults in the huge pages under `range` of a restore's memory. Such a fault can take longer than
     /// the deadline's tolerance, so its slow part runs first on other memory, without access to this one.
     pub(crate) fn prefault(&self, range: Range<usize>) {
-        for piece in find_pieces(&self.segments, range) {
+        for piece in self.segments.find_pieces(range) {
             let (start, last) = (piece.address.addr(), piece.address.addr() + piece.length - 1);
             for page_number in start / HUGE_PAGE_BYTES..=last / HUGE_PAGE_BYTES {
                 let entry = &self.prefaulted_pages[page_number % self.prefaulted_pages.len()];
@@ -154,7 +190,7 @@ impl CallerMemory {
     pub(crate) fn write(&self, offset: usize, source: &[u8], hasher: &mut BlockHasher) -> bool {
         let Some(_guard) = self.access.acquire() else { return false };
         let mut start = 0;
-        for piece in find_pieces(&self.segments, offset..offset + source.len()) {
+        for piece in self.segments.find_pieces(offset..offset + source.len()) {
             let source = &source[start..start + piece.length];
             start += piece.length;
             // SAFETY: the guard delays the release, so the contract of `new` holds. A block has one
@@ -169,7 +205,7 @@ impl CallerMemory {
     /// Passes `range` of a store's memory to `read`, which must not block. `None` if access is revoked.
     pub(crate) fn read<T>(&self, range: Range<usize>, read: impl FnOnce(&[&[u8]]) -> T) -> Option<T> {
         let _guard = self.access.acquire()?;
-        let pieces = find_pieces(&self.segments, range).map(|piece| {
+        let pieces = self.segments.find_pieces(range).map(|piece| {
             // SAFETY: the guard delays the release, so the contract of `new` holds, and the
             // slices cannot outlive `read`.
             unsafe { std::slice::from_raw_parts(piece.address.cast_const(), piece.length) }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use kvfence_net::descriptors::{DescriptorGuard, Holder};
 use kvfence_net::run_with_blocked_signals;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -55,7 +56,12 @@ pub(crate) fn start_thread(directory: &Arc<Directory>) {
         return;
     }
     let builder = thread::Builder::new().name("kvfence-cache".into());
-    match run_with_blocked_signals(|| builder.spawn(move || Worker::new().run(&reference))) {
+    let guard = DescriptorGuard::new(Holder::Thread);
+    let run_worker = move || {
+        Worker::new().run(&reference);
+        drop(guard);
+    };
+    match run_with_blocked_signals(|| builder.spawn(run_worker)) {
         Ok(handle) => _ = directory.maintenance_thread.set(handle.thread().clone()),
         Err(error) => status.problem = Some(format!("cannot start a thread: {error}")),
     }

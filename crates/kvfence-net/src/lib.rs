@@ -7,6 +7,7 @@ mod certificate_selection;
 pub mod clock;
 pub mod copy;
 mod credential;
+pub mod descriptors;
 mod dial;
 mod error;
 #[cfg(target_arch = "x86_64")]
@@ -50,7 +51,7 @@ pub use send_queue::SendQueue;
 pub use sender::Sender;
 pub use socket::{Connection, bind_listener, is_retransmission_timeout_refused, raise_descriptor_limit};
 pub use splice::count_fallback_bytes;
-pub use threads::{request_short_time_slice, run_with_blocked_signals, spawn_thread};
+pub use threads::{request_short_time_slice, run_with_blocked_signals, spawn_client_thread, spawn_thread};
 pub use tls::{ClientTls, ServerTls, extract_host};
 pub use token_file::TokenFile;
 pub use watched::{Watched, count_unusable_files, read_text_file};

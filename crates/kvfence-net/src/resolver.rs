@@ -107,7 +107,7 @@ impl Resolver {
             .fetch_update(Relaxed, Relaxed, |count| (count < MAX_LOOKUP_THREAD_COUNT).then_some(count + 1))
             .map_err(|count| io::Error::other(format!("{count} name lookups are already running")))?;
         let (resolver, address) = (self.clone(), address.to_owned());
-        let thread = crate::spawn_thread("kvfence-lookup", move || {
+        let thread = crate::spawn_client_thread("kvfence-lookup", move || {
             record_answer(&state, (resolver.lookup)(&address));
             resolver.thread_count.fetch_sub(1, Relaxed);
         });

@@ -4,6 +4,8 @@
 use std::io;
 use std::mem::MaybeUninit;
 
+use crate::descriptors::{DescriptorGuard, Holder};
+
 /// The signals that concern the thread that gets them: faults, and the samples of a profiler.
 const THREAD_SIGNALS: [libc::c_int; 8] = [
     libc::SIGABRT,
@@ -44,6 +46,15 @@ pub fn run_with_blocked_signals<T>(start: impl FnOnce() -> T) -> T {
 /// Starts a detached thread through [`run_with_blocked_signals`].
 pub fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
     run_with_blocked_signals(|| std::thread::Builder::new().name(name.to_owned()).spawn(run).map(drop))
+}
+
+/// Like [`spawn_thread`], for a thread that may own descriptors, and ends soon after the process's last client.
+pub fn spawn_client_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let guard = DescriptorGuard::new(Holder::Thread);
+    spawn_thread(name, move || {
+        run();
+        drop(guard);
+    })
 }
 
 /// Asks the scheduler to run the calling thread promptly when it wakes on a busy machine, through the shortest time

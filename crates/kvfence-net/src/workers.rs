@@ -9,7 +9,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use crate::threads::{block_signals, spawn_thread};
+use crate::threads::{block_signals, spawn_client_thread};
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 32;
 
@@ -36,7 +36,7 @@ impl WorkerPool {
                 .on_thread_start(|| _ = block_signals())
                 .build()?;
             let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
-            spawn_thread(name, move || {
+            spawn_client_thread(name, move || {
                 _ = runtime.block_on(stop_receiver);
                 // A blocking task that hangs must not keep this thread alive.
                 runtime.shutdown_background();

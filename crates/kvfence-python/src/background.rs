@@ -40,6 +40,6 @@ impl Drop for Charge {
 /// past a deadline, so that gets a thread of its own.
 pub(crate) fn release_copy(copy: impl Send + 'static, byte_count: usize) {
     if byte_count > 64 << 20 {
-        _ = kvfence_net::spawn_thread("kvfence-free", move || drop(copy));
+        _ = kvfence_net::spawn_client_thread("kvfence-free", move || drop(copy));
     }
 }

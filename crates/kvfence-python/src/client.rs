@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use kvfence_client::bindings::{MAX_CONNECTIONS_PER_NODE, MAX_THREAD_COUNT, check_seeds};
+use kvfence_client::bindings::{
+    MAX_CONNECTIONS_PER_NODE, MAX_THREAD_COUNT, check_seeds, wait_for_descriptor_release,
+};
 use kvfence_client::metrics::{encode_registry, list_series};
 use kvfence_client::{CallOptions, ClientConfig, ClientTls, LookupMode, Reason, Status, Token, TokenFile};
 use kvfence_core::identity::check_range;
@@ -25,7 +27,7 @@ use crate::handle::{Handle, Submission};
 use crate::handle_registry::HandleRegistry;
 use crate::interrupt::run_interruptibly;
 use crate::keys::{Identity, KeyChain};
-use crate::memory::{CopyCursor, Segments, StoreCopy};
+use crate::memory::{Segments, StoreCopy};
 use crate::outcome::Outcome;
 use crate::process::{ProcessLocal, acquire_lock};
 use crate::session::Session;
@@ -153,11 +155,8 @@ impl Client {
         };
         let mut bytes = copy.then(|| Vec::with_capacity(expected_bytes));
         let copying = bytes.as_mut().map(|bytes| {
-            let mut cursor = CopyCursor::default();
             run_interruptibly(py, options.timeout.saturating_sub(started_at.elapsed()), |interval| {
-                Ok(py
-                    .detach(|| memory.continue_copy(bytes, &mut cursor, Instant::now() + interval))
-                    .then_some(()))
+                Ok(py.detach(|| memory.continue_copy(bytes, Instant::now() + interval)).then_some(()))
             })
         });
         if let Some(partial_copy) = bytes.take_if(|bytes| bytes.len() < expected_bytes) {
@@ -518,7 +517,11 @@ impl Client {
         session.iter().for_each(|session| session.close(py));
         self.handles.release_buffers(py);
         let slot = acquire_lock(&self.session).take();
-        drop(slot);
+        let has_session = session.is_some();
+        drop((slot, session));
+        if has_session {
+            py.detach(wait_for_descriptor_release);
+        }
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {

@@ -65,7 +65,7 @@ fn contains_pattern<const N: usize, T: Copy + Eq + BitAnd<Output = T>>(
 #[pyfunction]
 pub(crate) fn is_finite(source: &Bound<'_, PyAny>, dtype: &str) -> PyResult<bool> {
     let (format, segments) = (FloatFormat::parse(dtype)?, Segments::from_argument(source)?);
-    let slices = segments.to_slices();
+    let slices = Vec::from_iter(segments.iterate_slices(0));
     if let Some(slice) = slices.iter().find(|each| each.len() % format.element_bytes != 0) {
         return Err(create_value_error(format!(
             "a segment of source has {} bytes, expected a multiple of {} for dtype {dtype}",

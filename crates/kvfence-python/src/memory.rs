@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfence_client::bindings::find_overlap;
+use kvfence_client::bindings::{SegmentTable, find_overlap};
 use kvfence_client::stream::Slot;
 use kvfence_client::{Destination, Segment, Source};
 use pyo3::prelude::*;
@@ -55,9 +55,11 @@ fn export_buffer(object: &Bound<'_, PyAny>) -> PyResult<Export> {
 #[derive(Clone)]
 pub(crate) struct Segments {
     exports: Arc<Exports>,
-    /// Each range lies inside one of `exports`.
-    ranges: Arc<[Range<usize>]>,
-    /// Found in advance, because sorting millions of ranges would outlast a deadline.
+    /// Each segment lies inside one of `exports`. Built in advance, because millions of them would outlast a deadline.
+    table: SegmentTable,
+    /// Includes the empty ranges.
+    range_count: usize,
+    /// Also found in advance.
     overlap_address: Option<usize>,
     #[pyo3(get)]
     pub(crate) byte_count: usize,
@@ -66,11 +68,11 @@ pub(crate) struct Segments {
 #[pymethods]
 impl Segments {
     fn __len__(&self) -> usize {
-        self.ranges.len()
+        self.range_count
     }
 
     fn __repr__(&self) -> String {
-        format!("<Segments: {} bytes in {} ranges>", self.byte_count, self.ranges.len())
+        format!("<Segments: {} bytes in {} ranges>", self.byte_count, self.range_count)
     }
 }
 
@@ -97,9 +99,12 @@ impl Segments {
     }
 
     fn from_ranges(exports: Arc<Exports>, ranges: Vec<Range<usize>>) -> Self {
-        let byte_count = ranges.iter().map(Range::len).fold(0, usize::saturating_add);
-        let overlap_address = find_overlap(ranges.iter().cloned());
-        Self { exports, ranges: ranges.into(), overlap_address, byte_count }
+        let overlap_address = find_overlap(ranges.iter().cloned(), None).expect("the search has no deadline");
+        let table = SegmentTable::from_iter(ranges.iter().map(|range| Segment {
+            address: std::ptr::with_exposed_provenance_mut(range.start),
+            length: range.len(),
+        }));
+        Self { exports, byte_count: table.byte_count(), table, range_count: ranges.len(), overlap_address }
     }
 
     /// Reads a `buffer` argument: one buffer, a list or tuple of buffers, or `Segments`.
@@ -145,7 +150,7 @@ impl Segments {
 
     /// Returns the addresses for a store. See [`Addresses`] for the caller's obligation.
     pub(crate) fn to_source(&self) -> Addresses {
-        Addresses(self.ranges.clone())
+        Addresses(self.table.clone())
     }
 
     /// Returns the addresses for a restore. See [`Addresses`] for the caller's obligation.
@@ -160,37 +165,25 @@ impl Segments {
         Ok(WritableAddresses(self.to_source()))
     }
 
-    /// Appends the bytes from `cursor` on to `copy`, until `stops_at`. Returns whether `copy` is complete.
-    pub(crate) fn continue_copy(
-        &self,
-        copy: &mut Vec<u8>,
-        cursor: &mut CopyCursor,
-        stops_at: Instant,
-    ) -> bool {
+    /// Appends the bytes that `copy` still lacks, until `stops_at`. Returns whether `copy` is complete.
+    pub(crate) fn continue_copy(&self, copy: &mut Vec<u8>, stops_at: Instant) -> bool {
         const CHUNK_BYTES: usize = 256 << 10;
-        while let Some(range) = self.ranges.get(cursor.range_index) {
-            let start = range.start + cursor.offset;
-            let length = (range.end - start).min(CHUNK_BYTES);
-            if length == 0 {
-                *cursor = CopyCursor { range_index: cursor.range_index + 1, offset: 0 };
-            } else if Instant::now() < stops_at {
-                let address = std::ptr::with_exposed_provenance(start);
-                // SAFETY: these bytes are not empty and lie inside a buffer that `self` keeps exported.
-                copy.extend_from_slice(unsafe { std::slice::from_raw_parts(address, length) });
-                cursor.offset += length;
-            } else {
+        for chunk in self.iterate_slices(copy.len()).flat_map(|bytes| bytes.chunks(CHUNK_BYTES)) {
+            if Instant::now() >= stops_at {
                 return false;
             }
+            copy.extend_from_slice(chunk);
         }
         true
     }
-}
 
-/// The next byte of [`Segments::continue_copy`].
-#[derive(Default)]
-pub(crate) struct CopyCursor {
-    range_index: usize,
-    offset: usize,
+    /// Returns the bytes from `offset` on.
+    pub(crate) fn iterate_slices(&self, offset: usize) -> impl Iterator<Item = &[u8]> {
+        self.table.find_pieces(offset..usize::MAX).map(|Segment { address, length }| {
+            // SAFETY: `exports` keeps the range readable. As during a store, the caller must not write to it.
+            unsafe { std::slice::from_raw_parts(address.cast_const(), length) }
+        })
+    }
 }
 
 /// The copy that a background store owns.
@@ -222,7 +215,7 @@ impl Drop for StoreCopy {
 /// The ranges of a [`Segments`] without its Python objects, so that an I/O thread may drop them.
 ///
 /// Whoever submits them must keep the `Segments` until the call has ended. `Handle` does so.
-pub(crate) struct Addresses(Arc<[Range<usize>]>);
+pub(crate) struct Addresses(SegmentTable);
 
 /// [`Addresses`] that are writable and disjoint.
 pub(crate) struct WritableAddresses(Addresses);
@@ -231,11 +224,11 @@ pub(crate) struct WritableAddresses(Addresses);
 // after the call has ended. The Python interface forbids changing the buffer until then.
 unsafe impl Source for Addresses {
     fn get_segments(&self) -> Vec<Segment> {
-        let convert = |range: &Range<usize>| Segment {
-            address: std::ptr::with_exposed_provenance_mut(range.start),
-            length: range.len(),
-        };
-        self.0.iter().filter(|range| !range.is_empty()).map(convert).collect()
+        self.0.find_pieces(0..usize::MAX).collect()
+    }
+
+    fn get_table(&self) -> SegmentTable {
+        self.0.clone()
     }
 }
 
@@ -243,6 +236,10 @@ unsafe impl Source for Addresses {
 unsafe impl Destination for WritableAddresses {
     fn get_segments_mut(&mut self) -> Vec<Segment> {
         self.0.get_segments()
+    }
+
+    fn get_table_mut(&mut self) -> SegmentTable {
+        self.0.get_table()
     }
 }
 
@@ -263,27 +260,20 @@ impl SlotAddresses {
 }
 
 impl Segments {
-    /// Returns the ranges that are not empty.
-    pub(crate) fn to_slices(&self) -> Vec<&[u8]> {
-        let to_slice = |range: &Range<usize>| {
-            // SAFETY: `exports` keeps the range readable. As during a store, the caller must not write to it.
-            unsafe { std::slice::from_raw_parts(std::ptr::with_exposed_provenance(range.start), range.len()) }
-        };
-        self.ranges.iter().filter(|range| !range.is_empty()).map(to_slice).collect()
-    }
-
     /// Splits one writable buffer into slots of `slot_bytes`.
     pub(crate) fn split_slots(&self, slot_bytes: usize) -> PyResult<Vec<SlotAddresses>> {
         self.to_destination()?;
-        match &self.ranges[..] {
-            [range] if !range.is_empty() && range.len().checked_rem(slot_bytes) == Some(0) => {
+        match self.table.find_pieces(0..usize::MAX).next() {
+            Some(Segment { address, length })
+                if self.range_count == 1 && length.checked_rem(slot_bytes) == Some(0) =>
+            {
+                let range = address.addr()..address.addr() + length;
                 let create_slot = |start| SlotAddresses { slot: start..start + slot_bytes, length: 0 };
-                Ok(range.clone().step_by(slot_bytes).map(create_slot).collect())
+                Ok(range.step_by(slot_bytes).map(create_slot).collect())
             }
             _ => Err(create_value_error(format!(
                 "buffer has {} bytes in {} parts; expected one part with a multiple of slot_bytes {slot_bytes}",
-                self.byte_count,
-                self.ranges.len()
+                self.byte_count, self.range_count
             ))),
         }
     }

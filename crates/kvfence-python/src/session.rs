@@ -4,6 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 
+use kvfence_client::bindings::{DescriptorGuard, Holder};
 use kvfence_client::{Client, ClientConfig, Runtime};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -18,6 +19,8 @@ pub(crate) struct Session {
     pub(crate) client: Arc<Client>,
     pub(crate) background: Arc<BackgroundUsage>,
     pub(crate) handles: Arc<HandleRegistry>,
+    /// `None` once the client is closed.
+    descriptor_guard: Mutex<Option<DescriptorGuard>>,
     _runtime: Arc<Runtime>,
 }
 
@@ -43,19 +46,27 @@ impl Session {
         thread_count: Option<usize>,
         handles: Arc<HandleRegistry>,
     ) -> io::Result<Arc<Self>> {
+        let descriptor_guard = Mutex::new(Some(DescriptorGuard::new(Holder::Application)));
         let runtime = if thread_count.is_some() {
             Arc::new(Runtime::new(thread_count)?)
         } else {
             get_shared_runtime()?
         };
         let client = Arc::new(Client::with_runtime(config.clone(), &runtime));
-        Ok(Arc::new(Self { client, background: Arc::default(), handles, _runtime: runtime }))
+        Ok(Arc::new(Self {
+            client,
+            background: Arc::default(),
+            handles,
+            descriptor_guard,
+            _runtime: runtime,
+        }))
     }
 
     /// Closes the client. Its I/O threads would end the calls only later, but a Python caller may reuse
     /// their buffers as soon as this returns.
     pub(crate) fn close(&self, py: Python<'_>) {
         py.detach(|| self.client.cancel_calls_and_close());
+        acquire_lock(&self.descriptor_guard).take();
     }
 }
 

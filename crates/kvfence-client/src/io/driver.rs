@@ -45,6 +45,24 @@ pub(crate) struct Driver {
     generation: Option<u64>,
 }
 
+fn create_request(
+    operation: Operation,
+    keys: &KeyChain,
+    options: CallOptions,
+    lookup_mode: LookupMode,
+    entered_at: Instant,
+) -> CallRequest {
+    let now = read_clock().duration_since(Timestamp::ZERO);
+    CallRequest {
+        operation,
+        keys: keys.clone(),
+        started_at: Timestamp::from_origin(now.saturating_sub(entered_at.elapsed())),
+        timeout: options.timeout.min(MAX_TIMEOUT),
+        allow_holes: options.allow_holes,
+        lookup_mode,
+    }
+}
+
 impl Driver {
     pub(crate) fn start(config: ClientConfig, runtime: Runtime) -> Self {
         let resources = Arc::new(Resources::new(&config, runtime.clone()));
@@ -85,15 +103,7 @@ impl Driver {
         lookup_mode: LookupMode,
         entered_at: Instant,
     ) -> Arc<CallContext> {
-        let now = read_clock().duration_since(Timestamp::ZERO);
-        let request = CallRequest {
-            operation,
-            keys: keys.clone(),
-            started_at: Timestamp::from_origin(now.saturating_sub(entered_at.elapsed())),
-            timeout: options.timeout.min(MAX_TIMEOUT),
-            allow_holes: options.allow_holes,
-            lookup_mode,
-        };
+        let request = create_request(operation, keys, options, lookup_mode, entered_at);
         let context = Arc::new(CallContext::new(&request, memory, entered_at));
         self.submit_input(Input::StartCall(context.clone(), request));
         // After the start, so that the end cannot precede it. A call may end before this insertion.
@@ -101,6 +111,19 @@ impl Driver {
         if context.outcome.get().is_some() {
             self.shared.resources.deadlines.remove(&context);
         }
+        context
+    }
+
+    /// Returns a restore that has ended at its deadline, and that the state machine never sees.
+    pub(crate) fn create_expired_restore(
+        &self,
+        keys: &KeyChain,
+        options: CallOptions,
+        entered_at: Instant,
+    ) -> Arc<CallContext> {
+        let request = create_request(Operation::Restore, keys, options, LookupMode::default(), entered_at);
+        let context = Arc::new(CallContext::new(&request, CallerMemory::create_empty(), entered_at));
+        self.force_end(&context, Reason::Deadline);
         context
     }
 
