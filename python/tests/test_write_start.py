@@ -4,6 +4,7 @@ import copy
 import pickle
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -49,6 +50,27 @@ def test_purge_covers_a_later_store_of_earlier_state(cluster, client, identity, 
     for each in (earlier_keys, earlier_keys[:2], earlier_keys.with_state_time(time.monotonic()), *copies):
         assert [block.reason for block in client.store(each, state).blocks] == ["reservation_expired"] * 2
     assert client.store(keys.with_state_time(time.monotonic()), state).statuses == ["committed"] * 2
+
+
+@pytest.mark.parametrize("clock_name", ["monotonic", "boottime"])
+def test_state_time_is_exact_if_one_clock_is_ahead(cluster, tenant, clock_name):
+    source = """
+import pickle, subprocess, sys, time, kvfence
+executable, seed, tenant = sys.argv[1:]
+client = kvfence.Client([seed], default_timeout=20)
+keys = kvfence.Identity(tenant, "v1", "layout", 1, 64).derive_keys([1])
+assert client.wait_until_ready()
+earlier_keys = keys.with_state_time(time.monotonic())
+subprocess.run([executable, "purge", "--seeds", seed, "--tenant", tenant], check=True)
+for each in (earlier_keys, pickle.loads(pickle.dumps(earlier_keys))):
+    assert client.store(each, bytes(64)).blocks[0].reason == "reservation_expired"
+assert client.store(keys.with_state_time(time.monotonic()), bytes(64)).statuses == ["committed"]
+"""
+    command = ["unshare", "--map-root-user", "--time", f"--{clock_name}=3600", "--fork", "--kill-child"]
+    if subprocess.run([*command, "true"], check=False).returncode:
+        pytest.skip("the machine allows no time namespace")
+    command += [sys.executable, "-c", source, find_executable(), cluster.seeds[0], tenant]
+    subprocess.run(command, check=True, timeout=LONG_TIMEOUT)
 
 
 def test_state_time_of_another_machine_is_rejected(identity):

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kvfence_client::bindings::convert_monotonic_time;
 use kvfence_client::{HashOrder, Identity, KeyChain};
 use kvfence_core::identity::check_range;
 use kvfence_core::keys::MIN_DIGEST_BYTES;
 use kvfence_core::limits::{MAX_CHAIN_BLOCKS, MAX_EXTRA_COUNT, MAX_FIELD_BYTES};
-use kvfence_core::time::Timestamp;
 
 use crate::arguments::{KvfenceString, read_array, read_options, require_pointer, write_handle};
 use crate::error::{KvfenceError, Result};
@@ -200,8 +200,7 @@ pub unsafe extern "C" fn kvfence_keys_copy_with_state_time(
     output: *mut *mut KvfenceKeys,
 ) -> *mut KvfenceError {
     let create = || {
-        // The client's clock is ahead by the machine's suspensions, which only makes the state older.
-        let time = Timestamp::from_origin(Duration::from_micros(monotonic_time_us));
+        let time = convert_monotonic_time(Duration::from_micros(monotonic_time_us));
         Ok(Some(KvfenceKeys(require_pointer("keys", keys)?.0.with_state_time(time))))
     };
     // SAFETY: the header's contract for pointers.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+pub use kvfence_net::clock::convert_monotonic_time;
 pub use kvfence_net::descriptors::{DescriptorGuard, Holder, wait_for_descriptor_release};
 use kvfence_net::fork::get_process_key;
 

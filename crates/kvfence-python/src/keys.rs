@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kvfence_client::bindings::convert_monotonic_time;
 use kvfence_core::identity::{self, DEFAULT_BLOCK_BYTES, DEFAULT_BLOCK_TOKENS};
 use kvfence_core::keys::{self, BlockKey, HashOrder};
 use kvfence_core::time::Timestamp;
@@ -139,11 +140,17 @@ impl Identity {
     }
 }
 
+fn convert_state_time(seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds).map_err(|_| {
+        create_value_error(format!("seconds is {seconds}; expected a value of time.monotonic()"))
+    })
+}
+
 fn select_order(from_first_block: bool) -> HashOrder {
     if from_first_block { HashOrder::FromFirstBlock } else { HashOrder::Unknown }
 }
 
-/// Identifies the origin of `time.monotonic()`: the boot, and the offsets of the time namespace.
+/// Identifies the origin of the clocks: the boot, and the offsets of the time namespace.
 fn read_clock_id() -> PyResult<String> {
     let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
     Ok(std::fs::read_to_string("/proc/sys/kernel/random/boot_id")? + &offsets)
@@ -167,11 +174,7 @@ impl KeyChain {
 
     /// Return these keys for state that dates from `seconds` of `time.monotonic()`. A later purge covers its stores.
     fn with_state_time(&self, #[pyo3(from_py_with = extract_seconds)] seconds: f64) -> PyResult<Self> {
-        let time = Duration::try_from_secs_f64(seconds).map_err(|_| {
-            create_value_error(format!("seconds is {seconds}; expected a value of time.monotonic()"))
-        })?;
-        // The client's clock is ahead by the machine's suspensions, which only makes the state older.
-        Ok(Self(self.0.with_state_time(Timestamp::from_origin(time))))
+        Ok(Self(self.0.with_state_time(convert_monotonic_time(convert_state_time(seconds)?))))
     }
 
     /// Return the 32-byte key of each block.
@@ -234,7 +237,9 @@ impl KeyChain {
         let chain = Self(chain.slice(start..end));
         match state_time {
             None => Ok(chain),
-            Some((seconds, clock_id)) if clock_id == read_clock_id()? => chain.with_state_time(seconds),
+            Some((seconds, clock_id)) if clock_id == read_clock_id()? => {
+                Ok(Self(chain.0.with_state_time(Timestamp::from_origin(convert_state_time(seconds)?))))
+            }
             Some(_) => Err(create_value_error(
                 "the pickled KeyChain has a state time of another machine's clock; \
                  call with_state_time on the machine that stores",

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use kvfence_core::keys::KeyChain;
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
-use kvfence_net::clock::read_clock;
+use kvfence_net::clock::{read_clock, record_clock_offset};
 use tokio::task::AbortHandle;
 
 use super::cached::run_rechecks;
@@ -65,6 +65,7 @@ fn create_request(
 
 impl Driver {
     pub(crate) fn start(config: ClientConfig, runtime: Runtime) -> Self {
+        record_clock_offset();
         let resources = Arc::new(Resources::new(&config, runtime.clone()));
         let shared = Arc::new(Shared {
             dispatcher: Mutex::new(Dispatcher::new(resources.create_settings(&config), resources.clone())),
