@@ -1,12 +1,13 @@
 //! Copies blocks from the host cache: the call with the earliest deadline first, and its blocks in chain order.
 //!
 //! So a call that its deadline cuts has a prefix. Each I/O thread copies one batch at a time, and serves its sockets
-//! in between.
+//! in between. No thread runs far ahead of a block that is not located or still being copied. Such copies may be of no
+//! use, and would take the core that the thread of that block waits for.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::checksum::BlockHasher;
@@ -23,6 +24,10 @@ use crate::sync::Mutex;
 const BATCH_BYTES: usize = 2 << 20;
 /// A smaller block counts as this much, because its system calls cost more than its bytes.
 const MIN_BLOCK_CHARGE: usize = 4 << 10;
+/// A copy may be ahead of its call's prefix by this many batches for each thread.
+const LOOKAHEAD_BATCH_COUNT: usize = 2;
+/// How often a thread looks again while all copies are too far ahead.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What the blocks that one probe has found have in common.
 struct Source {
@@ -79,6 +84,38 @@ struct Queue {
     copies: BTreeMap<Priority, BlockCopy>,
     /// The I/O threads that have no task for this queue.
     idle_threads: Vec<usize>,
+    /// By thread, the first copy of its batch.
+    running_copies: Vec<Option<Priority>>,
+}
+
+impl Queue {
+    /// Returns the index from which the blocks of the call of `first` are too far ahead.
+    fn find_copy_limit(&self, first: &BlockCopy) -> usize {
+        let (context, (_, address, _)) = (&first.source.context, first.get_priority());
+        if !context.results.stops_at_hole() || context.outcome.get().is_some() {
+            return usize::MAX;
+        }
+        let running_copies = self.running_copies.iter().flatten().filter(|copy| copy.1 == address);
+        let first_gap =
+            running_copies.map(|copy| copy.2).fold(context.results.get_located_count(), usize::min);
+        first_gap + LOOKAHEAD_BATCH_COUNT * self.running_copies.len() * count_batch_blocks(context)
+    }
+
+    /// Returns the first copies that may run, which are of one call.
+    fn pop_batch(&mut self) -> Option<Vec<BlockCopy>> {
+        let mut first = self.copies.values().next()?;
+        loop {
+            let ((deadline, address, index), limit) = (first.get_priority(), self.find_copy_limit(first));
+            if index < limit {
+                let block_count = count_batch_blocks(&first.source.context);
+                let copies = self
+                    .copies
+                    .extract_if((deadline, address, index)..(deadline, address, limit), |_, _| true);
+                return Some(copies.take(block_count).map(|(_, copy)| copy).collect());
+            }
+            first = self.copies.range((deadline, address, usize::MAX)..).next()?.1;
+        }
+    }
 }
 
 pub(super) struct CopyQueue {
@@ -88,7 +125,11 @@ pub(super) struct CopyQueue {
 
 impl CopyQueue {
     pub(super) fn new(workers: Arc<WorkerPool>) -> Arc<Self> {
-        let queue = Queue { copies: BTreeMap::new(), idle_threads: (0..workers.thread_count()).collect() };
+        let queue = Queue {
+            copies: BTreeMap::new(),
+            idle_threads: (0..workers.thread_count()).collect(),
+            running_copies: vec![None; workers.thread_count()],
+        };
         Arc::new(Self { workers, queue: Mutex::new(queue) })
     }
 
@@ -134,24 +175,29 @@ impl CopyQueue {
     }
 
     async fn run_batches(self: Arc<Self>, thread_index: usize) {
-        while let Some(batch) = self.pop_batch(thread_index) {
+        while let Some(batch) = self.start_batch(thread_index) {
+            if batch.is_empty() {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+                continue;
+            }
             // A panic fails only these blocks. Without this task, the thread would never become idle again.
             _ = catch_unwind(AssertUnwindSafe(|| self.copy_batch(batch)));
+            self.queue.lock().running_copies[thread_index] = None;
             tokio::task::yield_now().await;
         }
     }
 
-    /// Returns the first copies, which are of one call, or else marks the thread as idle.
-    fn pop_batch(&self, thread_index: usize) -> Option<Vec<BlockCopy>> {
+    /// Returns the thread's next batch, which is empty if no copy may run yet, or else marks the thread as idle.
+    fn start_batch(&self, thread_index: usize) -> Option<Vec<BlockCopy>> {
         let mut queue = self.queue.lock();
-        let Some((&(deadline, address, _), first)) = queue.copies.first_key_value() else {
+        if queue.copies.is_empty() {
             // The threads take turns, so that one that has lost its core gets only its share of the small restores.
             queue.idle_threads.insert(0, thread_index);
             return None;
-        };
-        let block_count = count_batch_blocks(&first.source.context);
-        let copies = queue.copies.extract_if(..=(deadline, address, usize::MAX), |_, _| true);
-        Some(copies.take(block_count).map(|(_, copy)| copy).collect())
+        }
+        let batch = queue.pop_batch().unwrap_or_default();
+        queue.running_copies[thread_index] = batch.first().map(BlockCopy::get_priority);
+        Some(batch)
     }
 
     fn copy_batch(&self, batch: Vec<BlockCopy>) {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use kvfence_core::ring::Member;
 
@@ -43,6 +43,8 @@ pub(crate) struct BlockResults {
     operation: Operation,
     stops_at_hole: bool,
     words: Box<[AtomicU64]>,
+    /// The number of leading blocks of a read that need no further search.
+    located_count: AtomicUsize,
     /// The blocks' nodes, which the outcome names even after their removal.
     members: boxcar::Vec<(NodeId, Arc<Member>)>,
 }
@@ -53,12 +55,21 @@ impl BlockResults {
             operation: request.operation,
             stops_at_hole: request.operation != Operation::Store && !request.allow_holes,
             words: (0..request.keys.len()).map(|_| AtomicU64::new(0)).collect(),
+            located_count: AtomicUsize::new(0),
             members: boxcar::Vec::new(),
         }
     }
 
-    pub(super) fn stops_at_hole(&self) -> bool {
+    pub(crate) fn stops_at_hole(&self) -> bool {
         self.stops_at_hole
+    }
+
+    pub(crate) fn get_located_count(&self) -> usize {
+        self.located_count.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_located_count(&self, located_count: usize) {
+        self.located_count.store(located_count, Ordering::Relaxed);
     }
 
     pub(super) fn get(&self, index: usize) -> BlockResult {

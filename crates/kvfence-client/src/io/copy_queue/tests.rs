@@ -21,6 +21,8 @@ const EPOCH: Epoch = Epoch { generation: Generation([0; 16]), revision: 1, incar
 /// A block takes two batches.
 const BLOCK_BYTES: usize = 2 * BATCH_BYTES;
 const BLOCK_COUNT: usize = 3;
+/// The batches of both calls.
+const PART_COUNT: usize = 2 * BLOCK_COUNT * BLOCK_BYTES / BATCH_BYTES;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
@@ -89,6 +91,8 @@ fn copies_follow_deadlines_and_chains_and_let_other_tasks_run() {
     let commits = Vec::from_iter((0..BLOCK_COUNT).map(|index| insert_block(&cache, &contexts[0], index)));
     let workers = Arc::new(WorkerPool::new("test", 1).unwrap());
     let (queue, (sender, receiver)) = (CopyQueue::new(workers.clone()), mpsc::channel());
+    let later_context = contexts[1].clone();
+    contexts[0].results.set_located_count(BLOCK_COUNT);
     workers.spawn(async move {
         let grant = LeaseGrant { epoch: EPOCH, remaining: TIMEOUT, checked_at: Timestamp::ZERO };
         let evidence = LeaseEvidence { expected_epoch: EPOCH, sent_at: read_clock(), grant };
@@ -108,7 +112,7 @@ fn copies_follow_deadlines_and_chains_and_let_other_tasks_run() {
         }
     });
     let (mut previous_count, started_at) = (0, Instant::now());
-    while previous_count < 2 * BLOCK_COUNT * BLOCK_BYTES / BATCH_BYTES {
+    while previous_count < PART_COUNT {
         let parts = receiver.recv_timeout(TIMEOUT).unwrap();
         assert!(
             parts.is_sorted_by(|first, second| first >= second),
@@ -121,6 +125,13 @@ fn copies_follow_deadlines_and_chains_and_let_other_tasks_run() {
             "{previous_count} parts became {written_count} in one turn"
         );
         assert!(started_at.elapsed() < TIMEOUT, "the copies have stopped: {parts:?}");
+        // The later call's first block is not located, so one thread copies only two of its blocks.
+        if written_count == PART_COUNT - 2 && later_context.results.get_located_count() == 0 {
+            std::thread::sleep(20 * RETRY_INTERVAL);
+            assert_eq!(list_written_parts(std::slice::from_ref(&later_context))[3..], [true, false, false]);
+            later_context.results.set_located_count(1);
+        }
         previous_count = written_count;
     }
+    assert_eq!(later_context.results.get_located_count(), 1, "the copies did not wait for the first block");
 }

@@ -57,6 +57,8 @@ impl Restore {
         self.locate_blocks(is_serial, context);
         self.fetcher.fetch_blocks(&mut self.blocks, &mut self.locator, context);
         self.locator.remove_settled_runs(&mut self.blocks);
+        let located_count = self.blocks.count_located_blocks();
+        self.blocks.results().set_located_count(located_count);
     }
 
     pub(super) fn finish(mut self, reason: Reason, context: &mut Context) -> Outcome {
