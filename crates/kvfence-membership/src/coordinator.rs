@@ -9,8 +9,9 @@ use kvfence_core::credential::Rights;
 use kvfence_core::limits::MAX_MEMBER_COUNT;
 use kvfence_core::membership::records::build_new_cluster_transaction;
 use kvfence_core::membership::store::{
-    MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, MemoryStore, Selector, Transaction, TransactionResult, Write,
+    MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES, MemoryStore, Transaction, TransactionResult,
 };
+use kvfence_core::membership::{MAX_KEY_COUNT, exceeds_key_limit};
 use kvfence_core::ring::Generation;
 use kvfence_net::{Access, NetError, ServerSecurity};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,7 +19,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 const MAX_CONNECTION_COUNT: usize = 3 * MAX_MEMBER_COUNT;
-const MAX_KEY_COUNT: usize = 2 * MAX_MEMBER_COUNT;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -115,8 +115,7 @@ fn execute_transaction(store: &mut MemoryStore, transaction: &Transaction) -> Co
             "the transaction has {operation_count} operations; the limit is {MAX_OPERATION_COUNT}"
         ));
     }
-    let creates_key = |write: &Write| matches!(write, Write::Put(key, _) if store.select_entries(&Selector::Key(key.clone())).next().is_none());
-    if store.count_keys() >= MAX_KEY_COUNT && writes.iter().any(creates_key) {
+    if exceeds_key_limit(store, transaction) {
         return Err(format!("the store has reached its limit of {MAX_KEY_COUNT} keys"));
     }
     Ok(store.execute(transaction))

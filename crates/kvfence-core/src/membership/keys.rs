@@ -41,7 +41,7 @@ pub(super) const PURGES: &str = "purges/";
 pub(super) const COMPLETIONS: &str = "completions/";
 /// Stands for the purges before those under [`PURGES`]. Only a store that cannot be restored has it.
 pub(super) const DROPPED_PURGES: &str = "dropped-purges";
-/// Followed by a sequence number, a slash and an incarnation.
+/// Followed by a sequence number for the sum of all nodes, or also by a slash and an incarnation for one node's count.
 pub(super) const PURGE_COUNTS: &str = "purge-counts/";
 
 /// Formats the keys of one generation.

@@ -6,6 +6,7 @@
 mod directory;
 mod former_members;
 mod interface;
+mod key_limit;
 mod keys;
 mod lease_keeper;
 mod machine;
@@ -16,6 +17,7 @@ mod peer;
 mod promise;
 mod purge_calls;
 mod purge_completion;
+mod purge_counts;
 mod purge_history;
 mod purge_log;
 mod reachability;
@@ -33,6 +35,7 @@ mod timing;
 mod witness;
 
 pub use interface::{Config, Output, Phase, PurgeError, Statistics};
+pub use key_limit::{MAX_KEY_COUNT, exceeds_key_limit};
 pub use machine::Machine;
 pub use peer::{Deposit, LeaseReport, PeerCall, PeerReply, PeerRequest, RestartKey};
 pub use promise::{find_quorum_time, get_vote_quorum};

@@ -15,8 +15,6 @@ use crate::time::Timestamp;
 
 /// The largest number of counts in one heartbeat.
 const MAX_REPORTED_COUNT: usize = 32;
-/// The counts of this many purges stay after a later completion, for the calls that have yet to read them.
-const RETAINED_COUNT_DISTANCE: u64 = 256;
 
 /// The store has dropped a purge that the epoch has not applied.
 #[derive(Clone, Copy, Debug)]
@@ -114,6 +112,11 @@ impl PurgeLog {
         self.completed_sequence
     }
 
+    /// Returns the sequence number of the last purge that the store has dropped.
+    pub fn get_dropped_sequence(&self) -> u64 {
+        self.get_last_sequence().saturating_sub(MAX_RETAINED_PURGE_COUNT as u64)
+    }
+
     pub fn get_assurance_revision(&self) -> u64 {
         self.assurance_revision
     }
@@ -164,7 +167,7 @@ impl PurgeLog {
         writes.extend([put_value(last_key.clone(), &last), bump_version(keys, nonce)]);
         if let Some(dropped) = last.sequence.checked_sub(MAX_RETAINED_PURGE_COUNT as u64) {
             writes.extend(
-                [keys::PURGES, keys::COMPLETIONS]
+                [keys::PURGES, keys::COMPLETIONS, keys::PURGE_COUNTS]
                     .map(|kind| Write::Delete(keys.select_numbers(kind, 0, dropped + 1))),
             );
             // On any other store, a restart of all nodes refuses all earlier state, so the value would have no use.
@@ -187,11 +190,7 @@ impl PurgeLog {
             return None;
         }
         let key = keys.format_numbered_key(keys::COMPLETIONS, sequence);
-        let mut writes = vec![put_value(key.clone(), &()), bump_version(keys, nonce)];
-        if self.completed_sequence > RETAINED_COUNT_DISTANCE {
-            let end = self.completed_sequence - RETAINED_COUNT_DISTANCE;
-            writes.push(Write::Delete(keys.select_numbers(keys::PURGE_COUNTS, 0, end)));
-        }
+        let writes = vec![put_value(key.clone(), &()), bump_version(keys, nonce)];
         Some(Transaction { conditions: vec![require_absence(key)], writes, reads: Vec::new() })
     }
 

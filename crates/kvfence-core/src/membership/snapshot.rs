@@ -1,6 +1,6 @@
 //! Decodes the entries of one transaction result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::keys::{self, LINK_PREFIX, RingKeys, SUMMARY_PREFIX};
@@ -36,6 +36,8 @@ pub(super) struct Snapshot {
     pub completions: Vec<(u64, u64)>,
     /// The sum of the nodes' counts, by the purge's sequence number.
     pub purge_counts: BTreeMap<u64, u64>,
+    /// Those of these purges that have counts of single nodes.
+    pub unsummed_purges: BTreeSet<u64>,
 }
 
 impl Snapshot {
@@ -92,8 +94,11 @@ impl Snapshot {
                 self.completions.push((parse_number(keys::COMPLETIONS)?, entry.modify_revision));
             }
             _ if suffix.starts_with(keys::PURGE_COUNTS) => {
-                let sum = self.purge_counts.entry(parse_number(keys::PURGE_COUNTS)?).or_default();
+                let sequence = parse_number(keys::PURGE_COUNTS)?;
+                let sum = self.purge_counts.entry(sequence).or_default();
                 *sum = sum.saturating_add(decode_value(entry)?);
+                self.unsummed_purges
+                    .extend(suffix[keys::PURGE_COUNTS.len()..].contains('/').then_some(sequence));
             }
             _ => {}
         }

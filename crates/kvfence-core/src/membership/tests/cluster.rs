@@ -8,7 +8,8 @@ use crate::lease::Lease;
 use crate::membership::records::{KEY_PREFIX, build_new_cluster_transaction};
 use crate::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, TransactionResult};
 use crate::membership::{
-    Config, Fingerprint, Machine, Output, PurgeError, PurgeHistory, Statistics, Timing, read_rings,
+    Config, Fingerprint, Machine, Output, PurgeError, PurgeHistory, Statistics, Timing, exceeds_key_limit,
+    read_rings,
 };
 use crate::purge::{PurgeReply, PurgeRequest};
 use crate::ring::{Epoch, Generation, MemberState, Ring, RingVersion, RunLayout};
@@ -59,6 +60,8 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub now: Timestamp,
     pub load: StoreLoad,
+    /// Whether the test has filled the store, so that it may refuse a transaction.
+    pub has_foreign_keys: bool,
     /// The settings of the nodes that are added next.
     pub timing: Timing,
     pub run_layout: RunLayout,
@@ -166,6 +169,13 @@ impl Cluster {
         }
     }
 
+    /// Reports a store error in place of the delayed result of the node at `index`.
+    pub fn lose_result(&mut self, index: usize) {
+        let now = self.now;
+        self.nodes[index].delayed_result.take().unwrap();
+        self.access_machine(index).handle_store_error(now);
+    }
+
     fn run_step(&mut self) {
         self.now += STEP;
         for index in 0..self.nodes.len() {
@@ -178,6 +188,11 @@ impl Cluster {
                 Some(transaction) if node.reaches_store => {
                     assert!(transaction.writes.len() + transaction.reads.len() <= MAX_OPERATION_COUNT);
                     let store = if node.uses_second_store { &mut self.second_store } else { &mut self.store };
+                    if exceeds_key_limit(store, &transaction) {
+                        assert!(self.has_foreign_keys, "the protocol has filled the store");
+                        node.machine.handle_store_error(self.now);
+                        continue;
+                    }
                     let result = store.execute(&transaction);
                     self.load.transaction_count += 1;
                     self.load.conflict_count += u64::from(!result.succeeded);

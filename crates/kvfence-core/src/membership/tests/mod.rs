@@ -2,6 +2,7 @@
 
 pub(super) mod cluster;
 mod copies;
+mod key_counts;
 mod member_states;
 mod missing_removers;
 mod outages;

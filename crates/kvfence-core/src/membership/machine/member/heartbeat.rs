@@ -183,6 +183,11 @@ impl Member {
                 .iter()
                 .map(|each| Selector::Prefix(keys.format_numbered_key(keys::PURGE_COUNTS, *each))),
         );
+        let summed_purges = self.select_summed_purges();
+        reads.extend(
+            (!summed_purges.is_empty())
+                .then(|| keys.select_numbers(keys::PURGE_COUNTS, summed_purges.start, summed_purges.end)),
+        );
         let has_former_members = self.completes_purges();
         let prefixes =
             [keys::SIGHTINGS].into_iter().chain(has_former_members.then_some(keys::FORMER_MEMBERS));
@@ -192,7 +197,7 @@ impl Member {
             vec![self.record.registration.require_unchanged(), self.record.heartbeat.require_unchanged()];
         (
             Transaction { conditions, writes, reads },
-            HeartbeatReads { view, counted_purges, has_former_members, addresses },
+            HeartbeatReads { view, counted_purges, summed_purges, has_former_members, addresses },
         )
     }
 
@@ -228,6 +233,8 @@ impl Member {
         now: Timestamp,
     ) -> Result<(), EpochEnd> {
         self.adopt_record(snapshot, result.revision, process)?;
+        // A count that is written again after its sum would be added twice.
+        self.log.confirm_acknowledgement(self.record.heartbeat.value.last_purge);
         if !result.succeeded {
             self.request_heartbeat();
             return Ok(());
@@ -260,6 +267,7 @@ impl Member {
             reads.view.heartbeats == HeartbeatSelection::All && self.view.cache.is_current();
         self.computed_progress = progress.filter(|_| has_all_heartbeats && self.aggregates_progress());
         self.calls.record_counts(&reads.counted_purges, &snapshot.purge_counts);
+        self.sum_counts(reads, snapshot, has_all_heartbeats);
         let sighted_addresses = self.former_members.observe_sightings(snapshot, now);
         process.outputs.extend(sighted_addresses.into_iter().map(Output::ReportSecondRing));
         self.advance_purges(has_all_heartbeats, process, now);

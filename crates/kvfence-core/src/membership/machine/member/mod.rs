@@ -10,6 +10,7 @@ mod purges;
 mod restarts;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::joiner::JoinAttempt;
@@ -22,6 +23,7 @@ use crate::membership::lease_keeper::LeaseKeeper;
 use crate::membership::peer::{PeerCall, PeerReply, PeerRequest, RestartKey};
 use crate::membership::purge_calls::PurgeCalls;
 use crate::membership::purge_completion::FinalWaits;
+use crate::membership::purge_counts::CountSums;
 use crate::membership::purge_log::PurgeLog;
 use crate::membership::reachability::AddressChecks;
 use crate::membership::records::{Fingerprint, Heartbeat, Progress, Registration, Stored};
@@ -42,6 +44,8 @@ pub(super) struct HeartbeatReads {
     view: ViewReads,
     /// The sequence numbers of the purges whose counts it reads.
     counted_purges: BTreeSet<u64>,
+    /// Those of the incomplete purges whose counts it reads in order to sum them.
+    summed_purges: Range<u64>,
     has_former_members: bool,
     /// The addresses that it stores.
     addresses: UnstoredAddresses,
@@ -115,6 +119,7 @@ pub(super) struct Member {
     run: GapFreeRun,
     final_waits: FinalWaits,
     log: PurgeLog,
+    count_sums: CountSums,
     calls: PurgeCalls,
     former_members: FormerMembers,
     /// The changes of their keys that the last heartbeat has made due.
@@ -187,6 +192,7 @@ impl Member {
             run: GapFreeRun::new(epoch.revision, now),
             final_waits: FinalWaits::default(),
             log,
+            count_sums: CountSums::default(),
             calls: PurgeCalls::new(process.config.timing.member_timeout),
             former_members: FormerMembers::default(),
             former_member_writes: Vec::new(),

@@ -1,9 +1,10 @@
 //! A member's part in purges. Every member applies them. The oldest one, and any with a caller, also completes them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{EpochEnd, Member};
+use super::{EpochEnd, HeartbeatReads, Member};
 use crate::membership::interface::{Output, PurgeError};
 use crate::membership::machine::process::{Goal, Process};
 use crate::membership::peer::{PeerCall, PeerRequest};
@@ -44,7 +45,6 @@ impl Member {
         process: &mut Process,
         now: Timestamp,
     ) -> Result<(), EpochEnd> {
-        self.log.confirm_acknowledgement(self.record.heartbeat.value.last_purge);
         if snapshot.purges.is_empty() && snapshot.completions.is_empty() {
             return Ok(());
         }
@@ -91,10 +91,11 @@ impl Member {
     /// Whether the member waits for the records to acknowledge a purge, or for a witness among them.
     pub(super) fn needs_all_heartbeats(&self) -> bool {
         let last = self.log.get_last_sequence();
+        let awaits_completion = !self.former_members.has_sighting()
+            && (last > self.final_waits.get_acknowledged_sequence() || !self.run.is_witness());
         self.completes_purges()
             && last > self.log.get_completed_sequence()
-            && !self.former_members.has_sighting()
-            && (last > self.final_waits.get_acknowledged_sequence() || !self.run.is_witness())
+            && (awaits_completion || last > self.count_sums.get_final_sequence())
     }
 
     /// Whether the member waits for acknowledgements that follow within a heartbeat interval.
@@ -102,6 +103,31 @@ impl Member {
         self.needs_all_heartbeats()
             && self.log.get_last_sequence() > self.final_waits.get_acknowledged_sequence()
             && self.view.cache.get_ring().lost_epochs.is_empty()
+    }
+
+    /// Returns the purges whose counts the next heartbeat reads in order to sum them.
+    pub(super) fn select_summed_purges(&self) -> Range<u64> {
+        if self.completes_purges() { self.count_sums.select_purges(self.count_records()) } else { 0..0 }
+    }
+
+    fn count_records(&self) -> usize {
+        self.view.count_members() + self.view.cache.get_ring().lost_epochs.len()
+    }
+
+    /// Advances the sums of the counts after an acknowledged heartbeat.
+    pub(super) fn sum_counts(
+        &mut self,
+        reads: &HeartbeatReads,
+        snapshot: &Snapshot,
+        has_all_heartbeats: bool,
+    ) {
+        self.count_sums.apply_snapshot(reads.summed_purges.clone(), snapshot, self.view.get_keys());
+        self.count_sums.skip_purges(self.log.get_completed_sequence().max(self.log.get_dropped_sequence()));
+        let members = self.view.cache.iterate_members().filter(|_| has_all_heartbeats);
+        if let Some(sequence) = members.map(|record| self.find_acknowledged_sequence(record)).min() {
+            self.count_sums.record_acknowledgement(sequence);
+        }
+        self.schedule.is_urgent |= !self.select_summed_purges().is_empty();
     }
 
     /// Advances the final waits and the calls after an acknowledged heartbeat.
@@ -155,20 +181,26 @@ impl Member {
         }
     }
 
-    /// Returns the append of the unrecorded calls, and the completion of the purges whose wait has ended.
+    /// Returns the append of the unrecorded calls, the sums of counts, and the completion of the purges whose wait has ended.
     pub(super) fn plan_purge_writes(
-        &self,
+        &mut self,
         process: &mut Process,
     ) -> impl Iterator<Item = Transaction> + use<> {
         let (keys, random) = (self.view.get_keys(), &mut process.random);
-        let requests = self.calls.iterate_unrecorded();
+        let append_count =
+            self.count_sums.count_appendable_purges(self.log.get_last_sequence(), self.count_records());
+        let requests = self.calls.iterate_unrecorded().take(append_count);
         let append =
             self.log.plan_append(requests, keys, self.view.is_store_restorable(), random.generate_nonce());
         let complete_sequence = match self.run.is_witness() {
             true => self.final_waits.get_elapsed_sequence().min(self.former_members.get_checked_sequence()),
             false => 0,
         };
-        append.into_iter().chain(self.log.plan_completion(complete_sequence, keys, random.generate_nonce()))
+        let complete_sequence = complete_sequence.min(self.count_sums.get_summed_sequence());
+        let completion = self.log.plan_completion(complete_sequence, keys, random.generate_nonce());
+        let writes = self.count_sums.take_writes();
+        let sums = (!writes.is_empty()).then(|| Transaction { writes, ..Transaction::default() });
+        [append, sums, completion].into_iter().flatten()
     }
 
     /// Returns the time from which the lost `record` can be deleted without votes.
