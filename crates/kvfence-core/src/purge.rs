@@ -19,9 +19,13 @@ pub struct PurgeRequest {
     pub call_id: u64,
     /// A ring version from before the first attempt.
     pub ring_version: RingVersion,
-    /// The operator's statement that no node runs which the membership store does not list. It ends
-    /// [`PurgeWaitCause::HiddenNodes`].
+    /// The caller's statement that no node ran outside the members of `ring_version`. It ends
+    /// [`PurgeWaitCause::HiddenNodes`] and [`PurgeWaitCause::LostMembers`], unless the ring has lost a member since.
     pub are_old_nodes_stopped: bool,
+    /// Whether the caller may purge every tenant. Otherwise its statement covers only the purges of `tenant`. The node
+    /// sets it from the caller's credential.
+    #[serde(skip)]
+    pub may_purge_all_tenants: bool,
 }
 
 /// The answer to a [`PurgeRequest`].

@@ -134,6 +134,7 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
         model_version: None,
         call_id: 1,
         are_old_nodes_stopped: false,
+        may_purge_all_tenants: false,
         ring_version: ring.version,
     };
     let reply = call(&mut connect(&first, OLD_SECRET).await.unwrap(), Request::Purge(purge)).await;

@@ -49,7 +49,7 @@ pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
         });
         if !is_reported {
             last_report = Some((wait, Instant::now()));
-            report_wait(wait);
+            report_wait(wait, old_nodes_stopped);
         }
     });
     let result = purge.await;
@@ -69,7 +69,7 @@ pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
     }
 }
 
-fn report_wait(wait: PurgeWait) {
+fn report_wait(wait: PurgeWait, has_statement: bool) {
     let remedy = match wait.cause {
         PurgeWaitCause::Leases => return,
         PurgeWaitCause::LostMembers { .. } => "If those nodes have stopped",
@@ -78,9 +78,16 @@ fn report_wait(wait: PurgeWait) {
         }
         PurgeWaitCause::HiddenNodes => "If `kvfence status` lists every node that is running",
     };
+    let limits = match has_statement {
+        true => {
+            "\nThe flag covers only nodes that were outside the ring when the command started. Without a token for all \
+             tenants, it ends no wait for a second ring or behind another tenant's purge."
+        }
+        false => "",
+    };
     _ = writeln!(
         io::stderr(),
         "The purge is recorded, and reachable nodes apply it at once; {wait}.\n\
-         {remedy}, repeat the command with --old-nodes-stopped to end the wait."
+         {remedy}, repeat the command with --old-nodes-stopped to end the wait.{limits}"
     );
 }

@@ -397,7 +397,14 @@ impl World {
         are_old_nodes_stopped: bool,
     ) {
         let (call_id, ring_version) = (self.context.network.allocate_id(), Default::default());
-        let request = PurgeRequest { tenant, model_version, call_id, ring_version, are_old_nodes_stopped };
+        let request = PurgeRequest {
+            tenant,
+            model_version,
+            call_id,
+            ring_version,
+            are_old_nodes_stopped,
+            may_purge_all_tenants: true,
+        };
         self.context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Purge(request)));
     }
 

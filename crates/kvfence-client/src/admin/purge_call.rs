@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use kvfence_core::message::purge::{PurgeReply, PurgeRequest, PurgeWait};
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_core::ring::{MemberState, Ring};
+use kvfence_core::ring::{MemberState, Ring, RingVersion};
 use kvfence_net::Connection;
 use rand::seq::IteratorRandom;
 
@@ -74,6 +74,7 @@ impl PurgeCall {
             call_id: rand::random(),
             ring_version: seed.offer.ring.version,
             are_old_nodes_stopped: self.are_old_nodes_stopped,
+            may_purge_all_tenants: false,
         };
         let (mut last_wait, mut causes) = (None, HashSet::new());
         loop {
@@ -101,6 +102,8 @@ impl PurgeCall {
             seed = match (find_best_seed(&config, refresh_timeout, SEED_GRACE_PERIOD).await, failure) {
                 // Nodes refuse a call from another generation, so no attempt has taken effect in this one.
                 (Ok(seed), _) if seed.offer.ring.version.generation != request.ring_version.generation => {
+                    // The statement was about the previous generation, whose members may now be hidden.
+                    request.are_old_nodes_stopped &= request.ring_version == RingVersion::default();
                     request.ring_version = seed.offer.ring.version;
                     seed
                 }

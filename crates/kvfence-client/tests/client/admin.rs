@@ -167,7 +167,16 @@ async fn a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_w
             vec![Reply::Rejected(Rejection::Failed("another generation".into()))]
         })
     });
-    assert_eq!((purge_through(&[&node]).await.unwrap(), count_purges(&node)), (7, 2));
+    let mut call = PurgeCall::new("acme", None, LONG_TIMEOUT);
+    call.are_old_nodes_stopped = true;
+    assert_eq!(
+        (call.run(&create_config([&node.address]), |_| {}).await.unwrap(), count_purges(&node)),
+        (7, 2)
+    );
+    // The statement was about the earlier generation.
+    let has_statement =
+        |request: &Request| matches!(request, Request::Purge(request) if request.are_old_nodes_stopped);
+    assert_eq!(node.count_requests(has_statement), 1);
 }
 
 #[tokio::test]

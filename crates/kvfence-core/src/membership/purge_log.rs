@@ -31,6 +31,8 @@ pub(super) struct PurgeLog {
     completed_sequence: u64,
     /// The revision of the last purge with `are_old_nodes_stopped`, or 0.
     assurance_revision: u64,
+    /// By tenant, the sequence number and the revision of the last incomplete purge with `has_tenant_assurance`.
+    tenant_assurances: BTreeMap<Arc<str>, (u64, u64)>,
     /// The number of blocks that purges have removed on this node, until the store has it. Zeros are left out.
     unreported_counts: BTreeMap<u64, u64>,
 }
@@ -53,6 +55,7 @@ impl PurgeLog {
             history: Arc::new(history),
             completed_sequence: 0,
             assurance_revision: 0,
+            tenant_assurances: BTreeMap::new(),
             unreported_counts: BTreeMap::new(),
         }
     }
@@ -83,6 +86,10 @@ impl PurgeLog {
             if purge.are_old_nodes_stopped {
                 self.assurance_revision = revision;
             }
+            if purge.has_tenant_assurance {
+                self.tenant_assurances
+                    .insert(purge.scope.tenant.clone(), (purge.position.sequence, revision));
+            }
             Arc::make_mut(&mut self.history).append_purge(purge.position, purge.scope.clone(), now);
             self.purges.push_back((purge.clone(), revision));
             added.push(purge.clone());
@@ -92,6 +99,8 @@ impl PurgeLog {
             Arc::make_mut(&mut self.history).record_completion(sequence, revision, now);
             self.completed_sequence = sequence;
         }
+        let obsolete_sequence = self.completed_sequence.max(self.get_dropped_sequence());
+        self.tenant_assurances.retain(|_, (sequence, _)| *sequence > obsolete_sequence);
         Ok(added)
     }
 
@@ -121,10 +130,25 @@ impl PurgeLog {
         self.assurance_revision
     }
 
-    /// Whether the purge with `sequence` has `are_old_nodes_stopped`.
+    /// Whether the purge with `sequence` has `are_old_nodes_stopped`, or the tenants' assurances cover all through it.
     pub fn has_assurance(&self, sequence: u64) -> bool {
         let mut purges = self.purges.iter().rev();
         purges.any(|(purge, _)| purge.position.sequence == sequence && purge.are_old_nodes_stopped)
+            || sequence <= self.find_assured_sequence(self.completed_sequence, |_| true)
+    }
+
+    /// Returns the sequence number through which each purge after `sequence` is complete, or has an assurance of its own
+    /// tenant whose revision `is_valid` accepts.
+    pub fn find_assured_sequence(&self, sequence: u64, is_valid: impl Fn(u64) -> bool) -> u64 {
+        let sequence = sequence.max(self.completed_sequence);
+        let first_index = self.purges.partition_point(|(purge, _)| purge.position.sequence <= sequence);
+        let later = self.purges.range(first_index..).map(|(purge, _)| purge).zip(sequence + 1..);
+        let assured = later.take_while(|(purge, expected)| {
+            let assurance = self.tenant_assurances.get(&purge.scope.tenant);
+            purge.position.sequence == *expected
+                && assurance.is_some_and(|(last, revision)| last >= expected && is_valid(*revision))
+        });
+        sequence + assured.count() as u64
     }
 
     /// Returns the sequence number of the purge that `request` has recorded.
@@ -233,7 +257,8 @@ fn build_record(request: &PurgeRequest, previous: PurgePosition, keys: &RingKeys
         position,
         call_id: request.call_id,
         scope,
-        are_old_nodes_stopped: request.are_old_nodes_stopped,
+        are_old_nodes_stopped: request.are_old_nodes_stopped && request.may_purge_all_tenants,
+        has_tenant_assurance: request.are_old_nodes_stopped && !request.may_purge_all_tenants,
     }
 }
 
@@ -262,6 +287,7 @@ mod tests {
             call_id: u64::MAX - index,
             ring_version: RingVersion::default(),
             are_old_nodes_stopped: false,
+            may_purge_all_tenants: false,
         }));
         let append = log.plan_append(requests.iter(), &RingKeys::new(Generation([1; 16])), false, u64::MAX);
         // The margin covers the condition on the member's heartbeat.

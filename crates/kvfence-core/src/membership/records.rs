@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::keys::{self, RingKeys};
 pub use super::keys::{KEY_PREFIX, LINK_PREFIX, SUMMARY_PREFIX};
@@ -150,6 +150,14 @@ pub(super) struct PurgeRecord {
     pub scope: PurgeScope,
     /// The operator has stated that no process outside the ring's members ran when the purge was recorded.
     pub are_old_nodes_stopped: bool,
+    /// A caller with rights on only some tenants has stated the same. That covers this and earlier purges of the tenant.
+    #[serde(deserialize_with = "decode_appended_flag")]
+    pub has_tenant_assurance: bool,
+}
+
+/// Decodes a flag at the end of a value, which the records of 0.4.0 lack.
+fn decode_appended_flag<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(deserializer).unwrap_or(false))
 }
 
 /// The value of [`keys::DROPPED_PURGES`].

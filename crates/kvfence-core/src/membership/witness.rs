@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::snapshot::Snapshot;
 use crate::time::Timestamp;
 
 /// A sequence of a node's acknowledged heartbeats without a gap. A gap replaces it with a new one.
@@ -15,12 +16,16 @@ pub(super) struct GapFreeRun {
     started_at: Timestamp,
     /// The revision of the first heartbeat.
     start_revision: u64,
+    /// The revision of the version key that the first heartbeat has read.
+    start_version_revision: u64,
     is_witness: bool,
 }
 
 impl GapFreeRun {
-    pub fn new(start_revision: u64, now: Timestamp) -> Self {
-        Self { started_at: now, start_revision, is_witness: false }
+    pub fn new(start_revision: u64, snapshot: &Snapshot, now: Timestamp) -> Self {
+        let version = snapshot.version.as_ref();
+        let start_version_revision = version.map_or(start_revision, |version| version.entry.modify_revision);
+        Self { started_at: now, start_revision, start_version_revision, is_witness: false }
     }
 
     pub fn is_witness(&self) -> bool {
@@ -30,6 +35,11 @@ impl GapFreeRun {
     /// Whether the write with `revision`, which a heartbeat of the run has read, happened during the run.
     pub fn contains_revision(&self, revision: u64) -> bool {
         revision > self.start_revision
+    }
+
+    /// Whether the ring with `revision` was still the store's when the run began.
+    pub fn contains_ring(&self, revision: u64) -> bool {
+        revision >= self.start_version_revision
     }
 
     /// Returns the time from which a heartbeat makes the node a witness, if hidden nodes serve for `hidden_duration`.

@@ -214,6 +214,7 @@ impl TestNode {
             call_id: rand::random(),
             ring_version,
             are_old_nodes_stopped: false,
+            may_purge_all_tenants: true,
         }
     }
 

@@ -181,7 +181,8 @@ impl NodeSession {
                 return Ok(Action::Call(NodeCall::Peer(request)));
             }
             Request::Peer(_) => Err(Rejection::Denied),
-            Request::Purge(request) => {
+            Request::Purge(mut request) => {
+                request.may_purge_all_tenants = self.claims.tenants.is_none();
                 match authorize_purge(&request.tenant, request.model_version.as_deref(), &self.claims) {
                     Ok(()) => return Ok(Action::Call(NodeCall::Purge(request))),
                     Err(rejection) => Err(rejection),

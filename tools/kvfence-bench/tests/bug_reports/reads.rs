@@ -63,6 +63,7 @@ fn tenant_reads_nothing_of_another_tenant_even_with_its_keys() {
         call_id: 1,
         ring_version: fixture.testbed.observer.get_ring().version,
         are_old_nodes_stopped: false,
+        may_purge_all_tenants: false,
     });
     let requests =
         [create_get, create_lookup, create_reserve].map(|create_request| create_request(batch.clone()));

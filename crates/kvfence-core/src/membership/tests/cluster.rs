@@ -323,5 +323,12 @@ impl Cluster {
 
 pub fn create_request(call_id: u64, are_old_nodes_stopped: bool) -> PurgeRequest {
     let ring_version = RingVersion::default();
-    PurgeRequest { tenant: "acme".into(), model_version: None, call_id, ring_version, are_old_nodes_stopped }
+    PurgeRequest {
+        tenant: "acme".into(),
+        model_version: None,
+        call_id,
+        ring_version,
+        are_old_nodes_stopped,
+        may_purge_all_tenants: true,
+    }
 }

@@ -1,5 +1,6 @@
 //! Cases that the random schedules of the simulation are unlikely to reach, or do not measure.
 
+mod assurances;
 pub(super) mod cluster;
 mod copies;
 mod key_counts;

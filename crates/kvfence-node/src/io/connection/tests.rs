@@ -314,6 +314,7 @@ async fn a_credential_reaches_only_its_tenants_and_rights() {
             model_version: None,
             call_id: 1,
             are_old_nodes_stopped: false,
+            may_purge_all_tenants: false,
             ring_version: RingVersion::default(),
         };
         Request::Purge(request)

@@ -241,7 +241,8 @@ impl Member {
         }
         let sent_at = self.schedule.sent_at;
         if now >= self.lease.get_gap_time() {
-            (self.run, self.final_waits) = (GapFreeRun::new(result.revision, now), FinalWaits::default());
+            (self.run, self.final_waits) =
+                (GapFreeRun::new(result.revision, snapshot, now), FinalWaits::default());
             self.view.monitor.restart_lost_timers();
         }
         self.heartbeat_revision = result.revision;

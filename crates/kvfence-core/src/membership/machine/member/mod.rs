@@ -189,7 +189,7 @@ impl Member {
             },
             lease,
             published_end: Timestamp::ZERO,
-            run: GapFreeRun::new(epoch.revision, now),
+            run: GapFreeRun::new(epoch.revision, snapshot, now),
             final_waits: FinalWaits::default(),
             log,
             count_sums: CountSums::default(),

@@ -16,18 +16,22 @@ use crate::membership::snapshot::Snapshot;
 use crate::membership::store::Transaction;
 use crate::membership::timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT};
 use crate::purge::{PurgeRequest, PurgeWait, PurgeWaitCause};
+use crate::ring::RingVersion;
 use crate::time::Timestamp;
 
 impl Member {
     pub fn start_purge(
         &mut self,
         id: u64,
-        request: PurgeRequest,
+        mut request: PurgeRequest,
         process: &Process,
         now: Timestamp,
     ) -> Result<(), PurgeError> {
         if process.goal != Goal::Serve {
             return Err(PurgeError::NotMember);
+        }
+        if request.are_old_nodes_stopped && request.ring_version == RingVersion::default() {
+            request.ring_version = self.view.cache.get_ring().version;
         }
         self.calls.start_call(id, request, self.epoch.generation, now)?;
         self.request_heartbeat();
@@ -147,11 +151,53 @@ impl Member {
         }
     }
 
+    /// Returns the sequence number through which no purge waits for `record`.
     fn find_acknowledged_sequence(&self, record: Record<'_>) -> u64 {
-        self.view
-            .monitor
-            .find_heartbeat(record.registration.incarnation)
-            .map_or(0, |heartbeat| heartbeat.last_purge)
+        let heartbeat = self.view.monitor.find_heartbeat(record.registration.incarnation);
+        let sequence = heartbeat.map_or(0, |heartbeat| heartbeat.last_purge);
+        match record.is_lost {
+            true => {
+                self.log.find_assured_sequence(sequence, |revision| record.entry.modify_revision < revision)
+            }
+            false => sequence,
+        }
+    }
+
+    /// Returns the sequence number through which no purge waits for hidden nodes.
+    fn find_witnessed_sequence(&self) -> u64 {
+        match self.run.is_witness() {
+            true => u64::MAX,
+            false => self.log.find_assured_sequence(0, |revision| self.run.contains_revision(revision)),
+        }
+    }
+
+    /// Whether every node outside the current members was already outside those of the ring with `version`. Only then does
+    /// a caller's statement about that ring hold for the current one.
+    fn preserves_assurance(&self, version: RingVersion) -> bool {
+        let current = self.view.cache.get_ring().version;
+        // Across a gap, a restore may have hidden members of that ring.
+        self.run.contains_ring(version.revision)
+            && (version.revision < current.revision || version == current)
+            && self.view.cache.iterate_lost().all(|record| record.entry.modify_revision <= version.revision)
+            && (!self.former_members.has_sighting() || version.member_revision == current.member_revision)
+    }
+
+    /// Returns the append of the unrecorded calls. It keeps only the statements that still hold.
+    fn plan_purge_append(&self, nonce: u64) -> Option<Transaction> {
+        let append_count =
+            self.count_sums.count_appendable_purges(self.log.get_last_sequence(), self.count_records());
+        let mut requests = Vec::from_iter(self.calls.iterate_unrecorded().take(append_count).cloned());
+        let has_statement = requests.iter().any(|request| request.are_old_nodes_stopped);
+        for request in &mut requests {
+            request.are_old_nodes_stopped &= self.preserves_assurance(request.ring_version);
+        }
+        let (keys, is_store_restorable) = (self.view.get_keys(), self.view.is_store_restorable());
+        let mut append = self.log.plan_append(requests.iter(), keys, is_store_restorable, nonce)?;
+        if has_statement {
+            // No member may become lost before the append, and an outdated cache must not discard a statement.
+            append.conditions.push(self.view.cache.require_version()?);
+        }
+        Some(append)
     }
 
     /// Returns the longest member timeout of any node that can have had blocks of the purge with `sequence`.
@@ -187,16 +233,12 @@ impl Member {
         process: &mut Process,
     ) -> impl Iterator<Item = Transaction> + use<> {
         let (keys, random) = (self.view.get_keys(), &mut process.random);
-        let append_count =
-            self.count_sums.count_appendable_purges(self.log.get_last_sequence(), self.count_records());
-        let requests = self.calls.iterate_unrecorded().take(append_count);
-        let append =
-            self.log.plan_append(requests, keys, self.view.is_store_restorable(), random.generate_nonce());
-        let complete_sequence = match self.run.is_witness() {
-            true => self.final_waits.get_elapsed_sequence().min(self.former_members.get_checked_sequence()),
-            false => 0,
-        };
-        let complete_sequence = complete_sequence.min(self.count_sums.get_summed_sequence());
+        let append = self.plan_purge_append(random.generate_nonce());
+        let complete_sequence = self
+            .find_witnessed_sequence()
+            .min(self.final_waits.get_elapsed_sequence())
+            .min(self.former_members.get_checked_sequence())
+            .min(self.count_sums.get_summed_sequence());
         let completion = self.log.plan_completion(complete_sequence, keys, random.generate_nonce());
         let writes = self.count_sums.take_writes();
         let sums = (!writes.is_empty()).then(|| Transaction { writes, ..Transaction::default() });
@@ -236,8 +278,9 @@ impl Member {
             true => self.run.get_witness_time(self.find_hidden_duration(process)).duration_since(now),
             false => self.find_hidden_duration(process),
         };
-        let has_witness = self.is_witness(now)
-            || (now < self.lease.get_gap_time() && self.view.monitor.find_witness_revision().is_some());
+        let has_witness = now < self.lease.get_gap_time()
+            && (sequence <= self.find_witnessed_sequence()
+                || self.view.monitor.find_witness_revision().is_some());
         let witness_wait = (!has_witness && !run_wait.is_zero())
             .then_some(PurgeWait { cause: PurgeWaitCause::HiddenNodes, remaining: run_wait });
         let sighting_wait = self.former_members.find_wait(now).map(|wait| PurgeWait {
