@@ -19,6 +19,6 @@ pub use etcd::{CompactionMode, EtcdOptions};
 pub use handle::Membership;
 pub use hooks::NodeHooks;
 pub use kvfence_core::membership::{Phase, PurgeError, Statistics};
-pub use options::{MembershipOptions, StoreUrl};
+pub use options::{MembershipOptions, StoreUrl, parse_duration};
 pub use peers::may_come_from_member;
 pub use store::StoreClient;

@@ -81,14 +81,25 @@ impl MembershipOptions {
     }
 }
 
-fn parse_member_timeout(text: &str) -> Result<Duration> {
+/// Parses a duration such as `250ms` or `30 days`, but refuses the ambiguous unit `M`.
+#[expect(clippy::disallowed_methods, reason = "this is the one caller")]
+pub fn parse_duration(text: &str) -> Result<Duration> {
     let duration = humantime::parse_duration(text)?;
+    ensure!(
+        !text.contains('M'),
+        "the unit `M` in {text:?} may mean minutes or months; write `m` or `months`"
+    );
+    Ok(duration)
+}
+
+fn parse_member_timeout(text: &str) -> Result<Duration> {
+    let duration = parse_duration(text)?;
     ensure!(duration >= MIN_MEMBER_TIMEOUT, "expected at least {MIN_MEMBER_TIMEOUT:?}");
     Ok(duration)
 }
 
 fn parse_outage_limit(text: &str) -> Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = parse_duration(text)?;
     ensure!(duration <= MAX_OUTAGE_LIMIT, "expected at most {MAX_OUTAGE_LIMIT:?}");
     Ok(duration)
 }

@@ -142,6 +142,8 @@ fn an_error_in_the_file_names_its_cause() {
         ("default_tenant_max_age = '30M'", "minutes or months"),
         ("tenant_max_age = { acme = '1h 30 M' }", "minutes or months"),
         ("drain_timeout = '1M'", "minutes or months"),
+        ("restart_timeout = '1M'", "minutes or months"),
+        ("member_timeout = '1M'", "minutes or months"),
         ("tenant_max_age = 'acme=2s globex=2s'", "may be a list"),
         ("tenant_max_age = \"acme=2s\\nglobex=2s\"", "may be a list"),
         ("tenant_quota = 'acme=1MiB;globex=1MiB'", "may be a list"),

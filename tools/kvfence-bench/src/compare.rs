@@ -80,7 +80,7 @@ pub struct CompareOptions {
     #[arg(long, value_name = "GB_PER_SECOND")]
     load: Option<f64>,
     /// Length of each measurement; the fixed-load measure takes four times as long
-    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "3s", value_parser = kvfence_node::parse_duration)]
     step_duration: Duration,
     /// Total size of the shared prompts
     #[arg(long, value_name = "SIZE", default_value = "8GiB")]

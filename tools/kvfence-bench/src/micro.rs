@@ -65,7 +65,7 @@ pub struct MicroOptions {
     #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
     python: Option<PathBuf>,
     /// Least time for each case, including untimed generation and comparison
-    #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "500ms", value_parser = kvfence_node::parse_duration)]
     case_duration: Duration,
     /// Print one JSON line for each row
     #[arg(long)]

@@ -62,7 +62,7 @@ pub struct ReplayOptions {
     #[arg(long, value_name = "FRACTION", default_value = "20%", value_parser = parse_fraction)]
     warmup: f64,
     /// Length of each entry of the JSON timeline; 0s disables it
-    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1s", value_parser = kvfence_node::parse_duration)]
     interval: Duration,
     /// A request delays its store by this time for each block that it missed, such as 12ms
     #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_short_duration)]
@@ -131,7 +131,7 @@ fn parse_fraction(text: &str) -> anyhow::Result<f64> {
 
 /// Parses a duration of at most 10 s.
 pub(crate) fn parse_short_duration(text: &str) -> anyhow::Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = kvfence_node::parse_duration(text)?;
     ensure!(duration <= Duration::from_secs(10), "expected a duration of at most 10s");
     Ok(duration)
 }

@@ -40,7 +40,7 @@ pub struct WorkloadOptions {
     #[arg(long, value_name = "F", default_value_t = 1.0)]
     pub scale: f64,
     /// Time in which requests arrive [default: 30s, or the whole trace]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = kvfence_node::parse_duration)]
     pub duration: Option<Duration>,
     /// Number of client instances; overrides --scale
     #[arg(long, value_name = "N")]
@@ -73,7 +73,7 @@ pub struct WorkloadOptions {
     #[arg(long, value_name = "N")]
     pub request_seed: Option<u64>,
     /// Timeout of each call [default: 1s, or the trace's deadline_ms]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = kvfence_node::parse_duration)]
     pub deadline: Option<Duration>,
 }
 

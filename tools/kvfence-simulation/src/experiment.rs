@@ -88,7 +88,7 @@ pub struct Setup {
     #[arg(long, default_value_t = 0)]
     pub recovery_seconds: u64,
     /// A request delays its store by this time for each block that it missed, such as 12ms
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = kvfence_node::parse_duration)]
     pub compute_time_per_block: Duration,
     /// Seeds every random choice. Runs with equal seeds have equal requests
     #[arg(long, default_value_t = 0)]

@@ -55,7 +55,7 @@ pub struct DiskOptions {
     pub disk_index_memory: Option<ByteSize>,
 
     /// Longest restart or pause after which the node keeps its blocks on disk; 0s keeps none [default: 15m]
-    #[arg(long, env = "KVFENCE_RESTART_TIMEOUT", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, env = "KVFENCE_RESTART_TIMEOUT", value_name = "DURATION", value_parser = crate::parse_duration)]
     pub restart_timeout: Option<Duration>,
 }
 

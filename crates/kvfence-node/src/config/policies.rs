@@ -8,6 +8,7 @@ use bytesize::ByteSize;
 use kvfence_core::credential::TokenId;
 use kvfence_core::identity::{RangeError, check_range};
 use kvfence_core::limits::MAX_NAME_BYTES;
+use kvfence_membership::parse_duration;
 
 use crate::state::store::{Policies, TenantLimits};
 
@@ -126,16 +127,6 @@ fn parse_tenant(text: &str) -> anyhow::Result<String> {
 
 pub(crate) fn parse_name(text: &str) -> Result<String, RangeError> {
     check_range("the byte length", text.len(), 1, MAX_NAME_BYTES).map(|()| text.to_owned())
-}
-
-/// Parses a duration such as `250ms` or `30 days`, but refuses the ambiguous unit `M`.
-pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
-    ensure!(
-        !text.contains('M'),
-        "the unit `M` in {text:?} may mean minutes or months; write `m` or `months`"
-    );
-    Ok(duration)
 }
 
 fn parse_max_age(text: &str) -> anyhow::Result<Duration> {

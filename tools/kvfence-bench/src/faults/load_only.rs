@@ -35,16 +35,16 @@ pub struct LoadOptions {
     #[arg(long, default_value_t = 0)]
     uncached_clients: usize,
     /// Stall timeout of the clients [default: that of the library]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = kvfence_node::parse_duration)]
     stall_timeout: Option<Duration>,
     /// Also use the tenant `purged`, and purge it at this mean interval; needs a token with admin rights
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = kvfence_node::parse_duration)]
     purge_interval: Option<Duration>,
     /// Also use the tenant `expiring`, for which the nodes must have this maximum age
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = kvfence_node::parse_duration)]
     max_age: Option<Duration>,
     /// The nodes' --outage-limit, for which they may serve after a wipe or restore of the membership store
-    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5m", value_parser = kvfence_node::parse_duration)]
     outage_limit: Duration,
     /// Number of prompts in use at a time; a fiftieth of them is replaced each second
     #[arg(long, default_value_t = 500)]

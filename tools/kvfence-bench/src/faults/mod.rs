@@ -58,7 +58,7 @@ pub struct FaultsOptions {
     #[arg(long)]
     etcd: bool,
     /// Length of the soak scenario and of a load-only run
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = kvfence_node::parse_duration)]
     duration: Duration,
     /// Block size of the load
     #[arg(long, default_value = "2KiB", value_name = "SIZE")]
@@ -87,7 +87,7 @@ pub struct FaultsOptions {
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "check", help_heading = "Check only")]
     node_logs: Vec<PathBuf>,
     /// Largest difference between the wall clocks of the machines that wrote the files
-    #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration, help_heading = "Check only")]
+    #[arg(long, default_value = "50ms", value_parser = kvfence_node::parse_duration, help_heading = "Check only")]
     max_clock_skew: Duration,
 }
 

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use humantime::parse_duration;
+use kvfence_node::parse_duration;
 use serde::Serialize;
 
 use super::delay_line::Impairment;

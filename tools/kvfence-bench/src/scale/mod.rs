@@ -41,7 +41,7 @@ pub struct ScaleOptions {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(..=8))]
     joins: u8,
     /// Length of each measured interval
-    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "3s", value_parser = kvfence_node::parse_duration)]
     interval: Duration,
     /// Hold clients for the parent process
     #[arg(long, hide = true)]
