@@ -183,8 +183,13 @@ pub fn describe_revocations(snapshots: &[MemberSnapshot]) -> Option<String> {
 }
 
 fn describe_revocation_conflict(statuses: &[&NodeStatus]) -> Option<String> {
-    let longest = statuses.iter().max_by_key(|status| status.revoked_token_count)?;
-    let others = statuses.iter().filter(|status| status.revoked_token_hash != longest.revoked_token_hash);
+    let get_list = |status: &NodeStatus| (status.revoked_token_count, status.revoked_token_hash);
+    let count_equal_lists = |list| statuses.iter().filter(|other| get_list(other) == list).count();
+    // Among lists of equal length, the rare one is more likely to have a mistyped id.
+    let longest = statuses
+        .iter()
+        .max_by_key(|status| (status.revoked_token_count, count_equal_lists(get_list(status))))?;
+    let others = statuses.iter().filter(|status| get_list(status) != get_list(longest));
     let names =
         Vec::from_iter(others.map(|status| format!("{} ({})", status.name, status.revoked_token_count)));
     (!names.is_empty()).then(|| {

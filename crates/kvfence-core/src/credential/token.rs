@@ -1,5 +1,6 @@
 //! A client's credential: what it permits, for how long, and its text form.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
@@ -70,6 +71,15 @@ impl Terms {
 /// Names a token without revealing it. It is a hash of the token's key, so tokens of format 1 have one too.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TokenId(pub [u8; 8]);
+
+impl TokenId {
+    /// Returns a hash of every byte of `ids`, or 0 if there are none. It has 48 bits, so a metric holds it exactly.
+    pub fn hash_set(ids: &BTreeSet<Self>) -> u64 {
+        let hash = blake3::hash(Vec::from_iter(ids.iter().map(|id| id.0)).as_flattened());
+        let prefix = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        if ids.is_empty() { 0 } else { prefix >> 16 }
+    }
+}
 
 impl FromStr for TokenId {
     type Err = CredentialError;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::credential::{Claims, Rights, TokenId};
 use kvfence_core::membership::Phase;
 
 use kvfence_disk::state::{DiskState, DriveHealth};
@@ -55,10 +55,7 @@ impl NodeStatus {
             is_retransmission_timeout_refused: kvfence_net::is_retransmission_timeout_refused(),
             unusable_file_count: kvfence_net::count_unusable_files(),
             revoked_token_count: revoked_tokens.len() as u64,
-            // Ids are hashes themselves, and 48 bits are exact in a metric.
-            revoked_token_hash: revoked_tokens
-                .iter()
-                .fold(0, |hash, id| hash ^ u64::from_be_bytes(id.0) >> 16),
+            revoked_token_hash: TokenId::hash_set(&revoked_tokens),
             tokens: node.state().metrics().tokens.list_tokens(claims, SystemTime::now()),
             membership: collect_membership(node),
             moves: collect_moves(node),

@@ -179,3 +179,18 @@ fn flag_does_not_undo_a_revocation_of_the_configuration_file() {
         "omits its entry",
     );
 }
+
+#[test]
+fn status_names_the_node_whose_revoked_id_differs_in_the_last_digit() {
+    let (fixture, id, mistyped_id) = (Fixture::start(3), "0123456789abcdef", "0123456789abcde0");
+    for (lists, expected_text) in [
+        ([vec![id], vec![id], vec![mistyped_id]], "than cache-1 (1): cache-2 (1)."),
+        ([vec![id, mistyped_id], vec![mistyped_id, id], vec![]], "than cache-1 (2): cache-2 (0)."),
+        ([vec![id], vec![id], vec![id]], "Revoked tokens: 1, the same on 3 of 3 members."),
+    ] {
+        for (index, ids) in lists.iter().enumerate() {
+            fixture.revoke_tokens(index, ids);
+        }
+        wait_until(expected_text, || fixture.print_status().contains(expected_text));
+    }
+}
