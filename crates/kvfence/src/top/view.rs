@@ -5,7 +5,7 @@ use ratatui::Frame;
 use ratatui::crossterm::event::KeyCode;
 use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::{Color, Style, Stylize};
-use ratatui::text::{Line, Text};
+use ratatui::text::{Line, Span, Text};
 use ratatui::widgets::{Block, RenderDirection, Row, Sparkline, Table, TableState};
 
 use super::model::{Model, NodeRow, Rates};
@@ -70,10 +70,14 @@ impl View {
             .render_widget(Text::from_iter(model.warnings.iter().map(String::as_str)).yellow(), warning_area);
         render_history(frame, history_area, model);
         if self.has_only_tenants {
-            frame.render_stateful_widget(create_tenant_table(model), table_area, &mut self.table_state);
+            frame.render_stateful_widget(
+                create_tenant_table(model, table_area),
+                table_area,
+                &mut self.table_state,
+            );
         } else {
             let height = prefix_area.height.saturating_sub(1);
-            frame.render_widget(create_tenant_table(model), Rect { height, ..prefix_area });
+            frame.render_widget(create_tenant_table(model, prefix_area), Rect { height, ..prefix_area });
             self.render_table(frame, table_area, model);
         }
         let other_table = if self.has_only_tenants { "nodes" } else { "all tenants" };
@@ -102,19 +106,15 @@ impl View {
         let columns = merge_columns(VALUE_COLUMNS, DISK_COLUMNS, has_disk);
         let all_widths =
             [name_width, state_width, epoch_width].into_iter().chain(columns.iter().map(|column| column.1));
-        // A narrow terminal omits the last columns instead of cutting digits.
-        let mut used_width = 0;
-        let widths = all_widths.take_while(|width| {
-            used_width += width + 1;
-            used_width <= area.width + 1
-        });
+        let widths = fit_columns(all_widths, area);
         let header = create_row(
             ["NODE", "STATE", "EPOCH"].map(str::to_owned),
             columns.iter().map(|column| column.0.into()).collect(),
         );
-        let table = Table::new(rows.into_iter().map(|row| create_node_row(row, has_disk)), widths)
-            .header(header.bold())
-            .row_highlight_style(Style::new().reversed());
+        let table =
+            Table::new(rows.into_iter().map(|row| create_node_row(row, name_width, has_disk)), widths)
+                .header(header.bold())
+                .row_highlight_style(Style::new().reversed());
         frame.render_stateful_widget(table, area, &mut self.table_state);
     }
 }
@@ -140,24 +140,45 @@ fn render_history(frame: &mut Frame, area: Rect, model: &Model) {
     frame.render_widget(create_chart(title, list_rates(|rates| rates.writes)).magenta(), write_area);
 }
 
-fn create_tenant_table(model: &Model) -> Table<'static> {
+/// Returns the leading `widths` that fit into `area`. A narrow terminal omits the last columns instead of cutting digits.
+fn fit_columns(widths: impl Iterator<Item = u16>, area: Rect) -> impl Iterator<Item = u16> {
+    let mut used_width = 0;
+    widths.take_while(move |width| {
+        used_width += width + 1;
+        used_width <= area.width + 1
+    })
+}
+
+/// Returns `name`, or its start and an ellipsis if it needs more than `width` columns.
+fn shorten_name(mut name: String, width: u16) -> String {
+    if Span::raw(&name).width() > width.into() {
+        while Span::raw(&name).width() >= width.into() && name.pop().is_some() {}
+        name.push('…');
+    }
+    name
+}
+
+fn create_tenant_table(model: &Model, area: Rect) -> Table<'static> {
     let tenants = model.prefixes.list_active();
     let names = Vec::from_iter(
         tenants
             .iter()
             .map(|((tenant, version), _)| escape_control_characters(&format!("{tenant}/{version}"))),
     );
-    let name_width = names.iter().map(String::len).fold(20, usize::max).min(64) as u16;
+    let titles = ["HIT RATE", "TOKENS SERVED/s", "GPU s SAVED/s"];
+    let value_widths = titles.map(|title| title.len() as u16 + 1);
+    // A purge needs the whole name, so only the hit rate has precedence over it.
+    let max_name_width = area.width.saturating_sub(value_widths[0] + 1);
+    let name_width = names.iter().map(String::len).fold(20, usize::max).min(max_name_width.into()) as u16;
     let rows = names.into_iter().zip(tenants).map(|(name, (_, row))| {
         let [hits, requested] = row.count_blocks();
         let saved = row.compute_saved_gpus().map_or("-".into(), |count| format!("{count:.2}"));
         create_row(
-            [name],
+            [shorten_name(name, name_width)],
             vec![format_percentage(hits, requested), format!("{:.0}", row.tokens_per_second), saved],
         )
     });
-    let titles = ["HIT RATE", "TOKENS SERVED/s", "GPU s SAVED/s"];
-    Table::new(rows, [name_width].into_iter().chain(titles.map(|title| title.len() as u16 + 1)))
+    Table::new(rows, fit_columns([name_width].into_iter().chain(value_widths), area))
         .header(create_row(["TENANT/MODEL VERSION".into()], titles.map(str::to_owned).into()).bold())
         .row_highlight_style(Style::new().reversed())
 }
@@ -176,7 +197,7 @@ fn merge_columns<T>(
     values
 }
 
-fn create_node_row(row: &NodeRow, has_disk: bool) -> Row<'static> {
+fn create_node_row(row: &NodeRow, name_width: u16, has_disk: bool) -> Row<'static> {
     let NodeRow { snapshot, rates } = row;
     let format_rate = |format: fn(Rates) -> String| rates.map_or_else(|| "-".into(), format);
     let [backlog, link, memory, blocks, connections] = match &snapshot.status {
@@ -212,8 +233,8 @@ fn create_node_row(row: &NodeRow, has_disk: bool) -> Row<'static> {
         None => ["-"; 3].map(str::to_owned),
     };
     let state = snapshot.get_state();
-    let labels =
-        [escape_control_characters(&snapshot.member.name), state.into(), snapshot.format_short_epoch()];
+    let name = shorten_name(escape_control_characters(&snapshot.member.name), name_width);
+    let labels = [name, state.into(), snapshot.format_short_epoch()];
     create_row(labels, merge_columns(values, disk_values, has_disk)).fg(match state {
         "serving" => Color::Reset,
         "joining" | "draining" | "leaving" => Color::Yellow,
@@ -296,6 +317,25 @@ mod tests {
         terminal.draw(|frame| View::default().render_model(frame, &model)).unwrap();
         let screen = terminal.backend().to_string();
         assert!(screen.contains("25.0%    7.0 MB") && screen.contains("drive 0 (stalled)"), "{screen}");
+    }
+
+    #[test]
+    fn name_is_whole_or_ends_with_an_ellipsis() {
+        let (node_name, version) = ("n".repeat(40), format!("org/model@{}", "0123456789".repeat(7)));
+        let mut model = Model::default();
+        for (uptime, hit_count) in [(1.0, 0), (2.0, 1234)] {
+            let mut snapshot = create_snapshot(&node_name, 1, uptime, hit_count);
+            snapshot.status.as_mut().unwrap().prefixes[0].model_version = version.clone();
+            model.apply_snapshots(&Ring::default(), vec![snapshot]);
+        }
+        for width in 50..130 {
+            let mut terminal = Terminal::new(TestBackend::new(width, 24)).unwrap();
+            terminal.draw(|frame| View::default().render_model(frame, &model)).unwrap();
+            let screen = terminal.backend().to_string();
+            let shown = screen.split_once("acme/").unwrap().1.split_whitespace().next().unwrap();
+            assert!(if width >= 95 { shown == version } else { shown.ends_with('…') }, "{screen}");
+            assert!(screen.contains("nnn…"), "{screen}");
+        }
     }
 
     #[test]
