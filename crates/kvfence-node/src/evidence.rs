@@ -69,6 +69,9 @@ pub struct IdentityEvidence {
     pub model_version: String,
     /// For each window, the blocks that were requested, hit and stored.
     pub blocks: [[f64; 3]; 2],
+    /// For each window, the blocks that lookups found and that restores named. Nodes of 0.4.0 omit them.
+    #[serde(default)]
+    pub repeatable_blocks: [[f64; 2]; 2],
     /// Its fields.
     pub description: Option<IdentityDescription>,
     /// Some of the hosts that use it.

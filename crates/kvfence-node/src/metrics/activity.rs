@@ -38,6 +38,7 @@ struct IdentityRow {
     model_version: Arc<str>,
     updated_at: Timestamp,
     blocks: RecentCounts<3>,
+    repeatable_blocks: RecentCounts<2>,
     description: Option<(IdentityDescription, Timestamp)>,
     host_names: VecDeque<String>,
 }
@@ -122,6 +123,9 @@ impl ActivityTable {
                 ];
                 let identity = row.get_identity(identity_id, &namespace.model_version, now);
                 identity.blocks.add(blocks.map(|count| count as f64), now);
+                let repeatable_blocks =
+                    [Total::LookupHits, Total::RestoreBlocks].map(|total| counts[total] as f64);
+                identity.repeatable_blocks.add(repeatable_blocks, now);
             }
             ReportContent::Description(description) => {
                 let identity = row.get_identity(identity_id, &namespace.model_version, now);
@@ -190,6 +194,7 @@ impl ActivityTable {
             id: row.id,
             model_version: row.model_version.to_string(),
             blocks: row.blocks.compute_values(now),
+            repeatable_blocks: row.repeatable_blocks.compute_values(now),
             description: row.description.as_ref().map(|entry| entry.0.clone()),
             host_names: row.host_names.iter().cloned().collect(),
         }));

@@ -42,11 +42,16 @@ impl IdentityUse {
     }
 }
 
+/// A restore usually repeats the blocks that a lookup found, so those count once.
+pub fn count_repeated_blocks(lookup_hits: f64, restore_blocks: f64) -> f64 {
+    lookup_hits.min(restore_blocks)
+}
+
 /// Returns the identities of all `nodes`, the busiest first.
 pub fn merge_identities(nodes: &[&Evidence], window_index: usize) -> Vec<IdentityUse> {
-    let mut merged = BTreeMap::<_, (IdentityUse, [[f64; 3]; 2])>::new();
+    let mut merged = BTreeMap::<_, (IdentityUse, [[f64; 3]; 2], [[f64; 2]; 2])>::new();
     for row in nodes.iter().flat_map(|node| &node.identities) {
-        let (identity, blocks) = merged.entry((&row.model_version, row.id)).or_default();
+        let (identity, blocks, repeatable_blocks) = merged.entry((&row.model_version, row.id)).or_default();
         (identity.id, identity.model_version) = (row.id, row.model_version.clone());
         identity.host_names.extend(row.host_names.iter().cloned());
         if let Some(description) = &row.description
@@ -54,15 +59,20 @@ pub fn merge_identities(nodes: &[&Evidence], window_index: usize) -> Vec<Identit
         {
             identity.description = description.clone();
         }
-        blocks
-            .as_flattened_mut()
-            .iter_mut()
-            .zip(row.blocks.as_flattened())
-            .for_each(|(sum, count)| *sum += count);
+        let sums = blocks.as_flattened_mut().iter_mut().chain(repeatable_blocks.as_flattened_mut());
+        let counts = row.blocks.as_flattened().iter().chain(row.repeatable_blocks.as_flattened());
+        sums.zip(counts).for_each(|(sum, count)| *sum += count);
+    }
+    for (_, blocks, repeatable_blocks) in merged.values_mut() {
+        for ([requested, hits, _], [lookup_hits, restore_blocks]) in blocks.iter_mut().zip(*repeatable_blocks)
+        {
+            let repeated = count_repeated_blocks(lookup_hits, restore_blocks);
+            (*requested, *hits) = (*requested - repeated, *hits - repeated);
+        }
     }
     let count_traffic = |[requested, _, stored]: [f64; 3]| requested + stored;
     let totals = [0, 1].map(|index| merged.values().map(|row| count_traffic(row.1[index])).sum::<f64>());
-    let mut identities = Vec::from_iter(merged.into_values().map(|(identity, blocks)| {
+    let mut identities = Vec::from_iter(merged.into_values().map(|(identity, blocks, _)| {
         let compute_share =
             |index: usize| count_traffic(blocks[index]) / totals[index].max(f64::MIN_POSITIVE);
         let [requested, hits, _] = blocks[window_index];

@@ -7,7 +7,7 @@ use kvfence_core::report::{Cause, Count, DEPTH_BUCKET_COUNT, Total};
 use kvfence_node::evidence::{Evidence, GROWTH_FACTORS, HALF_LIVES, LostMember, RemovalCause, Window};
 use serde::Serialize;
 
-use super::identities::{IdentityUse, merge_identities};
+use super::identities::{IdentityUse, count_repeated_blocks, merge_identities};
 use crate::output::{format_percentage, format_seconds};
 
 /// The short window is used if it had this many reads at the tenant's last report.
@@ -128,11 +128,10 @@ impl Summary {
         }
     }
 
-    /// A restore usually repeats the blocks that a lookup found, so those count once.
     pub fn count_requested_blocks(&self) -> f64 {
         let counts = &self.window.counts;
         counts[Total::LookupBlocks] + counts[Total::RestoreBlocks]
-            - counts[Total::LookupHits].min(counts[Total::RestoreBlocks])
+            - count_repeated_blocks(counts[Total::LookupHits], counts[Total::RestoreBlocks])
     }
 
     pub fn compute_hit_rate(&self) -> Option<f64> {

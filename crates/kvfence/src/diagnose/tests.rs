@@ -63,6 +63,7 @@ impl Scenario {
             id: self.0.identities.len() as u64 + 1,
             model_version: model_version.into(),
             blocks: [[100.0, 50.0, 50.0]; 2],
+            repeatable_blocks: Default::default(),
             description: Some(IdentityDescription {
                 fields: fields.collect(),
                 ..IdentityDescription::default()

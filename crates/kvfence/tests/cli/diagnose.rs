@@ -148,3 +148,22 @@ fn tokens_count_once_for_all_shards_and_a_killed_node_is_lost() {
         diagnosis["lost_nodes"][0]["name"] == "cache-2"
     });
 }
+
+#[test]
+fn identity_counts_a_lookup_and_its_restore_once() {
+    let cluster = start_cluster(3);
+    let client =
+        create_client(ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(cluster.get_seeds()) });
+    let (identity, mut buffer) = (create_identity("acme").build().unwrap(), vec![0; 5 * BLOCK_BYTES]);
+    for prompt in 0..100 {
+        let keys = identity.derive_keys(&[prompt; 20]).unwrap();
+        store_blocks(&client, &keys.slice(..5));
+        assert_eq!(client.lookup(&keys, TIMEOUT).unwrap().prefix_blocks, 5);
+        assert_eq!(client.restore(&keys.slice(..5), &mut buffer, TIMEOUT).unwrap().prefix_blocks, 5);
+    }
+    wait_until("the tenant and its identity have a hit rate of 0.5", || {
+        let diagnosis = expect_json(create_diagnosis(&cluster, "acme").arg("--json"));
+        let hit_rates = [&diagnosis["hit_rate"], &diagnosis["identities"][0]["hit_rate"]];
+        hit_rates.iter().all(|hit_rate| hit_rate.as_f64().is_some_and(|rate| (rate - 0.5).abs() < 0.02))
+    });
+}
