@@ -10,8 +10,8 @@ spec:
     matchLabels: {{- $labels | nindent 6 }}
   podMetricsEndpoints:
     - port: admin
-      # The alert rules select the jobs whose name starts with kvfence.
+      # The alert rules select the jobs whose name starts with kvfence, and take each for one cluster.
       relabelings:
-        - {action: replace, targetLabel: job, replacement: kvfence-{{ .Release.Name }}}
+        - {action: replace, targetLabel: job, replacement: kvfence-{{ .Release.Name }}.{{ .Release.Namespace }}}
         - {action: replace, targetLabel: instance, sourceLabels: [__meta_kubernetes_pod_name]}
 {{- end }}
