@@ -653,3 +653,45 @@ fn overload_from_a_few_hosts_with_several_sockets_is_refused_and_reported() {
         assert!(model.busy_time.as_secs_f64() / 6.0 >= 0.97);
     }
 }
+
+#[test]
+fn queued_gets_of_hosts_that_are_cut_off_do_not_close_the_link() {
+    const DEAD_HOST_COUNT: usize = 32;
+    let mut model = Model::new(HOST_COUNT, 8, 125e6, 128 << 10);
+    model.run(1.0, |model| model.offer_load("acme", 0..CONNECTION_COUNT, 2.0 * model.link_rate));
+    model.run(1.0, |_| ());
+    model.max_wait = Duration::from_secs(1);
+    model.host_rates.extend((0..DEAD_HOST_COUNT).map(|host| (host, 0.0)));
+    for connection in 0..DEAD_HOST_COUNT * CONNECTIONS_PER_HOST {
+        model.submit_get("acme", connection);
+    }
+    model.run(1.0, |_| ());
+    let healthy_connections = DEAD_HOST_COUNT * CONNECTIONS_PER_HOST..CONNECTION_COUNT;
+    let gets =
+        model.run(4.0, |model| model.offer_load("acme", healthy_connections.clone(), 0.1 * model.link_rate));
+    let late_count =
+        gets.iter().filter(|get| get.get_latency().is_none_or(|latency| latency.as_millis() > 900)).count();
+    assert!(gets.len() >= 30 && late_count == 0, "{late_count} of {}", gets.len());
+}
+
+#[test]
+fn first_burst_of_a_node_queues_no_longer_than_later_ones() {
+    let mut model = Model::new(HOST_COUNT, 8, 40e6, 32 << 10);
+    for connection in 0..CONNECTION_COUNT {
+        model.submit_get("acme", connection);
+    }
+    model.run(3.0, |_| ());
+    let max_delay_ms = compute_percentile_ms(model.queue_delays.iter().copied(), 100);
+    assert!(max_delay_ms <= 130.0, "{max_delay_ms}");
+    assert!(model.gets.values().all(|get| get.finished_at.is_some()));
+}
+
+#[test]
+fn overload_is_refused_on_a_link_that_carries_less_than_its_configured_rate() {
+    let link_rate = LINK_RATE / 64.0;
+    for configured_rate in [link_rate * 1.25, link_rate * 4.0] {
+        let mut model =
+            Model::with_configured_rate(HOST_COUNT, 8, link_rate, BLOCK_BYTES / 64, Some(configured_rate));
+        expect_good_overload(&mut model, 0..CONNECTION_COUNT, 2.0);
+    }
+}

@@ -209,7 +209,9 @@ impl Health {
         let is_queue_draining = self.find_cause(id) == Some(Cause::Degraded(Verdict::Late))
             && round_trip > min_round_trip + self.late_threshold / RECOVERY_DIVISOR;
         let threshold = self.late_threshold / if is_queue_draining { RECOVERY_DIVISOR } else { 1 };
-        if self.is_late(id, round_trip, threshold) && !self.overload.is_overloaded(now) {
+        // A pong waits behind the payload of a node that announces a backlog. Its link statement shows whether it is slow.
+        let is_busy = self.is_closed(id) && !self.get_wait(id).is_zero();
+        if self.is_late(id, round_trip, threshold) && !self.overload.is_overloaded(now) && !is_busy {
             Verdict::Late
         } else {
             Verdict::Passed
@@ -251,6 +253,16 @@ mod tests {
         });
         IDS.into_iter().for_each(|id| health.add_node(id));
         health
+    }
+
+    #[test]
+    fn late_ping_counts_only_while_its_node_announces_no_wait() {
+        let (mut health, round_trip) = (create_health(), Duration::from_millis(100));
+        health.judge_ping(IDS[1], Duration::ZERO, Duration::ZERO, START);
+        for (wait, expected) in [(Duration::from_secs(1), Verdict::Passed), (Duration::ZERO, Verdict::Late)] {
+            health.record_reply(IDS[0], round_trip, wait, &mut Timers::default(), START);
+            assert_eq!(health.judge_ping(IDS[0], round_trip, Duration::ZERO, START), expected);
+        }
     }
 
     #[test]

@@ -260,8 +260,9 @@ impl Scheduler {
         self.backlogged.iter().map(|&connection| &self.flows[connection])
     }
 
+    /// Other traffic can take a part of the configured rate, so a lower measured one replaces it.
     pub(super) fn get_link_rate(&self) -> Option<f64> {
-        self.configured_link_rate.or(self.link.bytes_per_second())
+        self.configured_link_rate.into_iter().chain(self.link.bytes_per_second()).reduce(f64::min)
     }
 
     /// Whether the payload of `flow` waits for the route to its host, and so delays no other host.

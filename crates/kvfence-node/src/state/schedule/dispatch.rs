@@ -112,9 +112,10 @@ impl Scheduler {
         !path.is_saturated(now) || path.has_room(own_lagging_bytes, 0, now)
     }
 
-    /// Whether both windows and the link's queue have room for `flow`.
+    /// Whether both windows and the link's queue have room for `flow`, and its client's kernel still answers.
     fn may_send(&self, flow: &Flow, now: Timestamp) -> bool {
-        self.has_link_room(flow.link_lagging_bytes, now)
+        (!flow.is_stalled || flow.is_blocked)
+            && self.has_link_room(flow.link_lagging_bytes, now)
             && self.has_host_room(flow.host_index, flow.host_lagging_bytes, now)
             && self.get_link_grant_bytes(flow, now).is_some()
     }
@@ -135,9 +136,32 @@ impl Scheduler {
         let groups = idle_threads.flat_map(Thread::iter_candidates);
         let groups = groups.filter(|candidates| may_move || candidates[0].share != ShareId::MOVES);
         let leading_shares = self.list_leading_shares(now);
-        resuming
-            .chain(groups.filter_map(|candidates| self.choose_candidate(candidates, &leading_shares, now)))
-            .min()
+        let choices =
+            groups.clone().filter_map(|candidates| self.choose_candidate(candidates, &leading_shares, now));
+        let choice = resuming.chain(choices).min()?;
+        let flow = &self.flows[choice.connection];
+        let is_probe = flow.state == FlowState::Ready
+            && !self.hosts[flow.host_index].is_same_host
+            && self.link_queue.get_open_window(now).is_none();
+        if is_probe { self.choose_probe(groups.flatten(), now) } else { Some(choice) }
+    }
+
+    /// Returns the candidate with the newest transfer, whose client has the latest proof that it is reachable. The oldest
+    /// transfers may be those of clients that are cut off, and each such probe would close the link for its timeout.
+    fn choose_probe<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a Candidate>,
+        now: Timestamp,
+    ) -> Option<Choice> {
+        let find_newest_transfer = |candidate: &&Candidate| {
+            let queues = self.flows[candidate.connection].queues.iter();
+            queues.filter_map(|queue| queue.transfers.back()).map(|transfer| transfer.id).max()
+        };
+        let &Candidate { share, transfer, connection, .. } = candidates
+            .filter(|candidate| !self.hosts[candidate.host_index].is_same_host)
+            .filter(|candidate| self.may_send(&self.flows[candidate.connection], now))
+            .max_by_key(find_newest_transfer)?;
+        Some(Choice { virtual_bytes: self.shares.get_virtual_bytes(share), transfer, connection })
     }
 
     /// Returns the tenants that are sending on a full link, and have sent more than another one with a backlog. The

@@ -23,6 +23,8 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// The window grows by the acknowledged bytes divided by this. A traffic shaper's burst adds that much to the queue.
 const GROWTH_DIVISOR: u64 = 4;
+/// The window before any measurement. It is within the maximum delay from 170 Mbit/s on.
+const INITIAL_WINDOW_BYTES: u64 = 2 << 20;
 
 /// Where a grant is in the sequence of all payload on the link.
 #[derive(Clone, Copy)]
@@ -40,8 +42,10 @@ pub(super) struct LinkQueue {
     delivered_bytes: u64,
     /// No queued byte was granted earlier.
     oldest_granted_at: Timestamp,
-    /// `None` until payload has exceeded the maximum delay.
+    /// `None` until payload has exceeded the maximum delay, or several hosts have had a backlog at once.
     window_bytes: Option<u64>,
+    /// Whether payload has exceeded the maximum delay. Until then, the window doubles in each round trip without a queue.
+    has_overflowed: bool,
     round_trips: VecDeque<Duration>,
     /// Whether the next acknowledgement is the first since the queue was empty.
     is_measuring_round_trip: bool,
@@ -50,12 +54,21 @@ pub(super) struct LinkQueue {
 }
 
 impl LinkQueue {
+    /// Limits the queue before its first overflow. TCP does that for a few sockets, but not for a burst to many hosts.
+    pub(super) fn start_window(&mut self) {
+        self.window_bytes.get_or_insert(INITIAL_WINDOW_BYTES);
+    }
+
     fn count_queued_bytes(&self) -> u64 {
         self.granted_offset.saturating_sub(self.departed_offset)
     }
 
+    fn find_round_trip(&self) -> Duration {
+        self.round_trips.iter().copied().min().unwrap_or_default()
+    }
+
     fn compute_max_delay(&self) -> Duration {
-        MAX_QUEUE_TIME + self.round_trips.iter().copied().min().unwrap_or_default() * MAX_ROUND_TRIP_COUNT
+        MAX_QUEUE_TIME + self.find_round_trip() * MAX_ROUND_TRIP_COUNT
     }
 
     /// Returns the window, or `None` if the queue is full.
@@ -122,10 +135,11 @@ impl LinkQueue {
         }
         self.record_wait(position, granted_at, acknowledged_at);
         (self.departed_offset, self.oldest_granted_at) = (offset, granted_at);
+        let is_slow_start = !self.has_overflowed && latency <= 2 * self.find_round_trip();
         if latency <= self.compute_max_delay()
             && let Some(window_bytes) = self.window_bytes.as_mut().filter(|bytes| **bytes <= 2 * queued_bytes)
         {
-            *window_bytes += byte_count / GROWTH_DIVISOR;
+            *window_bytes += if is_slow_start { byte_count } else { byte_count / GROWTH_DIVISOR };
         }
     }
 
@@ -137,6 +151,7 @@ impl LinkQueue {
             let rate = (self.delivered_bytes - position.delivered_bytes) as f64 / wait.as_secs_f64();
             let window_bytes = (rate * max_delay.as_secs_f64()) as u64;
             self.window_bytes = Some(window_bytes.min(self.window_bytes.unwrap_or(u64::MAX)));
+            self.has_overflowed = true;
         }
     }
 }

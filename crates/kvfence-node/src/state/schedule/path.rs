@@ -190,7 +190,7 @@ impl Path {
     }
 
     /// Fewer hosts may each be limited by their own route.
-    fn lacks_demand(&self) -> bool {
+    pub(super) fn lacks_demand(&self) -> bool {
         self.backlogged_host_count < self.min_host_count
     }
 

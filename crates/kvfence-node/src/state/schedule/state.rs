@@ -129,6 +129,9 @@ impl Scheduler {
         self.hosts[host_index].backlogged_count += 1;
         if self.hosts[host_index].backlogged_count == 1 {
             self.update_paths(host_index, Path::add_backlogged_host);
+            if !self.link.lacks_demand() {
+                self.link_queue.start_window();
+            }
         }
     }
 

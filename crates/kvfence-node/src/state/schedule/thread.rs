@@ -50,7 +50,7 @@ impl Thread {
     }
 
     /// Returns the candidates of each tenant, oldest first.
-    pub(super) fn iter_candidates(&self) -> impl Iterator<Item = &[Candidate]> {
+    pub(super) fn iter_candidates(&self) -> impl Iterator<Item = &[Candidate]> + Clone {
         let mut rest = &self.candidates[..];
         std::iter::from_fn(move || {
             let share = rest.first()?.share;
