@@ -50,7 +50,7 @@ pub(crate) fn log_changes(previous: &Statistics, current: &Statistics) {
 fn log_phase(statistics: &Statistics) {
     match statistics.phase {
         Phase::WaitingForOldLeases => {
-            tracing::info!("the store has a new generation; waiting until earlier leases must have ended");
+            tracing::info!("the ring has no members; waiting until earlier leases must have ended");
         }
         Phase::WaitingForPredecessor => {
             tracing::info!(

@@ -91,7 +91,7 @@ pub enum Phase {
     /// The node has no registration and is trying to create one.
     #[default]
     Joining,
-    /// The store has a new generation, and leases of an earlier one may still run.
+    /// The ring has no members, and leases that a wipe or restore of the store has hidden may still run.
     WaitingForOldLeases,
     /// Another registration has the node's name.
     WaitingForPredecessor,

@@ -196,7 +196,9 @@ impl Joiner {
         }
         let Some(view) = &self.view else { return Phase::Joining };
         let ring = view.cache.get_ring();
-        if ring.version.revision > 0 && view.cache.get_settings().stage == Stage::Quarantine {
+        // An empty ring may be a restored snapshot. If a second restore then hides this node, the wait has given every
+        // node of the later history a gap, so that none of them is a witness.
+        if ring.version.revision > 0 && ring.members.is_empty() && view.is_store_restorable() {
             Phase::WaitingForOldLeases
         } else if process.own_address.is_excluded() {
             Phase::Unreachable

@@ -25,7 +25,8 @@ fn epochs_survive_an_outage_below_the_limit_and_end_at_it() {
         assert!(cluster.list_serving_epochs().is_empty());
         assert_eq!(cluster.get_statistics(0).phase, Phase::Fenced);
         cluster.set_store_reachable(true);
-        cluster.run_for(SECOND);
+        // The nodes delete their records, and then wait to join the empty ring.
+        cluster.run_for(SECOND + MAX_MEMBER_TIMEOUT);
         cluster.wait_until_active(SECOND * 2);
         assert!(cluster.list_serving_epochs().is_disjoint(&epochs));
     }

@@ -89,39 +89,34 @@ fn purge_outlasts_the_longer_lease_of_a_joiner_that_a_short_restore_has_hidden()
     assert!(duration < SECOND * 8 && cluster.nodes[joiner].lease.is_none(), "{duration:?}");
 }
 
-/// Restores a snapshot of an empty ring, which a node joins, and after `interval` the current one, which hides that node.
-/// Returns whether it still serves when the witness's purge has returned.
-fn purge_after_two_restores(interval: Duration) -> bool {
+/// Restores a snapshot of an empty ring, which a node tries to join, and after `interval` the current one, which would hide that node.
+/// Returns whether it has joined, and whether it still serves when the witness's purge has returned.
+fn purge_after_two_restores(interval: Duration) -> (bool, bool) {
     let mut cluster = Cluster::default().start(1);
     cluster.complete_purge(0, &create_request(1, true));
     cluster.access_machine(0).start_leave();
     cluster.run_for(SECOND * 7);
     cluster.nodes[0].is_running = false;
     let (old_snapshot, witness) = (cluster.store.clone(), cluster.add_node("witness"));
-    cluster.wait_until_active(SECOND);
+    cluster.wait_until_active(MAX_MEMBER_TIMEOUT + SECOND);
     cluster.complete_purge(witness, &create_request(2, true));
     let current_snapshot = cluster.store.clone();
     cluster.nodes[witness].reaches_store = false;
     cluster.restore_store(&old_snapshot);
     let joiner = cluster.add_node("joiner");
     cluster.run_for(interval);
-    assert_eq!(cluster.get_statistics(joiner).member_state, Some(MemberState::Active));
+    let has_joined = cluster.get_statistics(joiner).member_state == Some(MemberState::Active);
     (cluster.nodes[witness].reaches_store, cluster.nodes[joiner].reaches_store) = (true, false);
     cluster.restore_store(&current_snapshot);
     cluster.complete_purge(witness, &create_request(3, false));
-    cluster.nodes[joiner].lease.is_some()
+    (has_joined, cluster.nodes[joiner].lease.is_some())
 }
 
 #[test]
-fn purge_outlasts_a_joiner_that_the_second_of_two_restores_hides_if_they_are_six_seconds_apart() {
-    assert!(!purge_after_two_restores(MAX_MEMBER_TIMEOUT));
-}
-
-/// The witness has the inputs of a short restart of the store, after which a purge must not wait. The joiner has those of an
-/// outage after its join, which it must survive. So this is an assumption.
-#[test]
-fn purge_needs_two_restores_to_be_further_apart_than_a_lease() {
-    assert!(purge_after_two_restores(SECOND * 3));
+fn purge_outlasts_a_joiner_that_the_second_of_two_restores_hides_at_any_interval() {
+    let results = Vec::from_iter((1..=20).map(|index| purge_after_two_restores(SECOND * index / 2)));
+    assert!(results.iter().all(|(_, is_serving)| !is_serving), "{results:?}");
+    assert!(results[13..].iter().all(|(has_joined, _)| *has_joined), "{results:?}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Nodes with different secrets under one cluster name.
 
 use super::cluster::{Cluster, SECOND};
-use crate::membership::Fingerprint;
+use crate::membership::{Fingerprint, MAX_MEMBER_TIMEOUT};
 
 const OLD: Fingerprint = [1; 16];
 const NEW: Fingerprint = [2; 16];
@@ -143,7 +143,8 @@ fn nodes_without_a_common_secret_do_not_share_a_ring_that_was_empty() {
         cluster.fingerprints = vec![fingerprint];
         cluster.add_nodes(1);
     }
-    cluster.wait_until_active(SECOND * 8);
+    // Both wait to join the empty ring, and one then waits to join a new one.
+    cluster.wait_until_active(MAX_MEMBER_TIMEOUT + SECOND * 8);
     assert_eq!(list_ring_sizes(&cluster), [1, 1]);
 }
 
