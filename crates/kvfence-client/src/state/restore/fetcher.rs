@@ -164,7 +164,16 @@ impl Fetcher {
         let is_only_get = connections.len() == 1
             && indexes.len() <= MAX_REQUEST_BLOCKS
             && context.pool.count_download_bytes(node) == 0;
-        let max_wait = if is_only_get { timeout.mul_f64(START_SHARE) } else { timeout };
+        let start_timeout = timeout.mul_f64(START_SHARE);
+        let max_wait =
+            if self.redirects.has_returned(indexes[0]) && now >= blocks.granted_at() + start_timeout {
+                // The replica has used up the start timeout, and the first node gets no second one.
+                timeout / IDLE_WAIT_DIVISOR
+            } else if is_only_get {
+                start_timeout
+            } else {
+                timeout
+            };
         let epoch = context.pool.get_epoch(node);
         let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
         for (part_index, &connection) in connections.iter().enumerate() {

@@ -60,6 +60,11 @@ impl Redirects {
         self.find_origin(index, blocks).map(|origin| origin.epoch)
     }
 
+    /// Whether block `index` is back at its origin after a redirect.
+    pub(super) fn has_returned(&self, index: usize) -> bool {
+        matches!(self.0.get(&index), Some((Stage::Returned { .. }, _)))
+    }
+
     /// Returns the index behind the last redirected block. The blocks before it were requested without waiting for each
     /// other's locations, and a second request does not wait either.
     pub(super) fn find_end(&self) -> usize {
