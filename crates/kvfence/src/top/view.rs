@@ -325,7 +325,7 @@ mod tests {
         let mut model = Model::default();
         for (uptime, hit_count) in [(1.0, 0), (2.0, 1234)] {
             let mut snapshot = create_snapshot(&node_name, 1, uptime, hit_count);
-            snapshot.status.as_mut().unwrap().prefixes[0].model_version = version.clone();
+            snapshot.status.as_mut().ok().unwrap().prefixes[0].model_version = version.clone();
             model.apply_snapshots(&Ring::default(), vec![snapshot]);
         }
         for width in 50..130 {

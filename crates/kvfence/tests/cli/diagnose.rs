@@ -158,7 +158,7 @@ fn identity_counts_a_lookup_and_its_restore_once() {
     for prompt in 0..100 {
         let keys = identity.derive_keys(&[prompt; 20]).unwrap();
         store_blocks(&client, &keys.slice(..5));
-        assert_eq!(client.lookup(&keys, TIMEOUT).unwrap().prefix_blocks, 5);
+        assert_eq!(client.lookup(&keys, TIMEOUT).prefix_blocks, 5);
         assert_eq!(client.restore(&keys.slice(..5), &mut buffer, TIMEOUT).unwrap().prefix_blocks, 5);
     }
     wait_until("the tenant and its identity have a hit rate of 0.5", || {

@@ -1,0 +1,17 @@
+# A node that joined between two restores served after a purge
+
+Found in the simulation, and listed as unavoidable in [Reverts and copies](../reverts-and-copies.md). That entry also names two fixes that cost only time, so it was a bug.
+
+**Cause.** etcd is restored to a ring without members, a node joins, and within 6 s a second restore brings back the later ring. Its members have had no gap, so they remain witnesses. The joiner is an only member, and serves through what looks like an outage.
+
+**Fix.** A node waits 6 s without a store error before it joins a ring that has no members, as it already did in a new generation. A restored ring with members needs no further wait:
+running ones end its generation, and the removal of dead ones takes longer than 6 s.
+
+| Option | Cost |
+|---|---|
+| Each store error ends a witness | Purges return 5 minutes late after each restart of an etcd member |
+| Each join waits 6 s | Rolling restarts take 6 s more for each node |
+| A founder uses no promises for 6 s | An outage in that time drops confirmed blocks |
+| **Only a join of an empty ring waits** | 6 s after a restart of all nodes, or an outage beyond the limit. The cache is empty then. |
+
+**Test.** `purge_outlasts_a_joiner_that_the_second_of_two_restores_hides_at_any_interval` replaces the test that asserted the stale node. The tests that time a join of an empty ring allow those 6 s.
