@@ -12,7 +12,7 @@ use kvfence_core::time::Timestamp;
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 /// This many consecutive intervals with a queue show saturation. A burst or a pause has fewer.
 const SATURATION_INTERVAL_COUNT: usize = 3;
-/// Saturation lasts this long after the last interval with a queue.
+/// Saturation lasts this long after the last interval with a queue or a full window.
 const SATURATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The rate is the median of this many intervals with a queue.
 const RATE_SAMPLE_COUNT: usize = 5;
@@ -281,6 +281,10 @@ impl Path {
             self.recent_hosts.clear();
             self.queued_interval_count = 0;
             self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(min_rate));
+            // A standing queue can pass for the base latency. While the window limits the payload, the path still does.
+            if self.is_saturated(now) && interval.was_window_full && !interval.lacked_demand {
+                self.extend_saturation(now);
+            }
         } else if has_enough_hosts && !interval.lacked_demand {
             self.record_queue(sample, interval.max_in_flight_bytes, target, now);
         }
@@ -291,6 +295,10 @@ impl Path {
             let rate = self.bytes_per_second.unwrap_or(sample);
             *window_bytes += (rate * (target - self.latency).as_secs_f64()) as u64;
         }
+    }
+
+    fn extend_saturation(&mut self, now: Timestamp) {
+        self.saturated_until = now + SATURATION_TIMEOUT.max(4 * self.latency);
     }
 
     /// The bottleneck was never idle, so `sample` is its rate.
@@ -304,7 +312,7 @@ impl Path {
         if self.queued_interval_count < SATURATION_INTERVAL_COUNT && !self.is_saturated(now) {
             return;
         }
-        self.saturated_until = now + SATURATION_TIMEOUT.max(4 * self.latency);
+        self.extend_saturation(now);
         let mut samples = Vec::from(self.rate_samples.clone());
         samples.sort_by(f64::total_cmp);
         let rate = samples[samples.len() / 2];
