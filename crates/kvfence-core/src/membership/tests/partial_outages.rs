@@ -41,8 +41,10 @@ fn new_process_that_alone_has_the_store_makes_no_serving_node_lost() {
     cluster.restart_node(0);
     let epochs = cluster.list_serving_epochs();
     cluster.run_for(SECOND * 30);
+    assert_eq!(cluster.read_ring().members.len(), 12);
     cluster.set_store_reachable(true);
-    cluster.wait_until_active(SECOND * 5);
+    cluster.run_for(SECOND * 5);
+    cluster.wait_until_active(SECOND);
     assert!(epochs.len() == 11 && cluster.list_serving_epochs().is_superset(&epochs));
 }
 
