@@ -11,9 +11,12 @@
 
 - Before it makes a record lost, a node or a joiner sends `GetLease` to that member, and waits while the answer is a lease on promises. Nodes of 0.4.0 answer that request. A lease that rests on heartbeats
   belongs to another store, and delays nothing.
-- A remover keeps promising to a node until it reads a heartbeat that is later than its own first read after the interruption.
+- A remover keeps promising to a node until it reads a heartbeat that is later than its own first result after a store error.
 
 Both only delay a removal, and the model already allows any promise at any time, so no safety rule changed. The script now has 600 of 600 hits.
+
+**A first version promised too often.** It counted the heartbeats that a remover had read since any late result, and began at 0 for a new node. The scenario `join-faults` cuts a node off from the store just after its join.
+That node kept its promises, and a purge waited for its outage limit.
 
 **Rejected without a run.** Always promising would let one node that alone loses the store stop joins and purges for 275 s. Renewing every running promise would do the same for a node that is cut off within 6 s
 after an outage. Counting promise requests as a sign of life misses the nodes that read all heartbeats and are no removers, such as a restarted process.

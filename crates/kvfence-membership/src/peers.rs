@@ -3,7 +3,7 @@
 use kvfence_core::frame::FrameError;
 use kvfence_core::membership::{PeerCall, PeerReply};
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_net::{ClientSecurity, Connection, HandshakeRefusal, NetError, connect};
+use kvfence_net::{ClientSecurity, Connection, HandshakeRefusal, NetError};
 
 /// Performs `call` on `idle` or on a new connection. Returns the reply and a connection to reuse.
 pub(crate) async fn call_peer(
@@ -21,7 +21,7 @@ pub(crate) async fn call_peer(
 /// Performs the address check `call` on a new connection. An error means that the address does not lead
 /// to a node of this cluster.
 pub(crate) async fn check_address(call: &PeerCall, security: &ClientSecurity) -> Result<PeerReply, NetError> {
-    match connect(&call.address, security).await {
+    match Connection::open_as_node(&call.address, security).await {
         Ok(mut connection) => exchange_messages(&mut connection, call).await.or(Ok(PeerReply::Declined)),
         Err(error) if may_come_from_member(&error) => Ok(PeerReply::Declined),
         Err(error) => Err(error),
@@ -61,10 +61,10 @@ pub fn may_come_from_member(error: &NetError) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use kvfence_core::frame::{HEADER_BYTES, PROTOCOL_VERSION, encode_frame, seal_header};
+    use kvfence_core::frame::{HEADER_BYTES, Header, PROTOCOL_VERSION, encode_frame, seal_header};
     use kvfence_core::membership::PeerRequest;
     use kvfence_core::time::Timestamp;
-    use kvfence_net::Handshake;
+    use kvfence_net::{Handshake, Role};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
@@ -72,6 +72,14 @@ mod tests {
 
     /// Checks the address of a server that answers the first message with `response` and closes.
     async fn check_server(response: &[u8]) -> Result<PeerReply, NetError> {
+        check_recording_server(response, &mut Vec::new()).await
+    }
+
+    async fn check_recording_server(
+        response: &[u8],
+        request_bytes: &mut Vec<u8>,
+    ) -> Result<PeerReply, NetError> {
+        request_bytes.reserve(4096);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string().into();
         let request =
@@ -80,7 +88,7 @@ mod tests {
             (PeerCall { address, request, sent_at: Timestamp::ZERO }, ClientSecurity::default());
         let serve = async {
             let (mut stream, _) = listener.accept().await.unwrap();
-            assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+            assert!(stream.read_buf(request_bytes).await.unwrap() > 0);
             stream.write_all(response).await.unwrap();
         };
         tokio::join!(check_address(&call, &security), serve).0
@@ -102,6 +110,16 @@ mod tests {
         ] {
             assert_eq!(check_server(&response).await.unwrap(), PeerReply::Declined);
         }
+    }
+
+    /// Only a node may connect above the receiver's connection limit.
+    #[tokio::test]
+    async fn address_check_connects_as_a_node() {
+        let mut hello = Vec::new();
+        _ = check_recording_server(&[], &mut hello).await;
+        let (header, bytes) = hello.split_first_chunk().unwrap();
+        let message = Header::decode(header, bytes.len()).unwrap().decode_message(bytes).unwrap();
+        assert!(matches!(message, Handshake::Hello { role: Role::Node, .. }));
     }
 
     #[tokio::test]

@@ -51,6 +51,22 @@ fn check_purge_after_store_fault(mut cluster: Cluster, host: HostId, store_fault
 }
 
 #[test]
+fn member_with_a_shorter_timeout_outlasts_a_pause_of_the_store_and_is_removed_if_it_alone_is_cut_off() {
+    for seed in 0..5 {
+        let mut cluster =
+            Cluster::start(seed, Settings { timing: create_timing(6, 300), ..create_etcd_settings(2) });
+        cluster.world.inject_fault(Fault::SetTiming(create_timing(1, 300)));
+        let index = cluster.add_node("short");
+        cluster.world.run_for(SECOND * 15);
+        let epochs = cluster.list_serving_epochs();
+        cluster.apply_fault(Fault::Pause(STORE_HOST, SECOND * 10), SECOND * 20);
+        assert_eq!(cluster.list_serving_epochs(), epochs);
+        cluster.apply_fault(Fault::Cut(vec![cluster.hosts[index]], vec![STORE_HOST], HOUR), SECOND * 9);
+        assert_eq!(cluster.count_members(), 2);
+    }
+}
+
+#[test]
 fn purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_the_store_has_lost() {
     for (seed, fault) in (0..10).zip([Fault::WipeStore, Fault::RestoreSnapshot(0)].into_iter().cycle()) {
         let mut cluster = start_cluster(seed, if seed < 5 { 6 } else { 1 });

@@ -48,6 +48,17 @@ fn node_stays_while_one_peer_reaches_it() {
     }
 }
 
+/// Some members have only joiners as their successors.
+#[test]
+fn members_stay_beside_many_joiners_that_reach_only_each_other() {
+    let mut cluster = Cluster::start(0, Settings::new(3));
+    let epochs = cluster.list_serving_epochs();
+    (0..24).for_each(|index| _ = cluster.add_node(&format!("joiner-{index}")));
+    let (members, joiners) = cluster.hosts.split_at(epochs.len());
+    cluster.apply_fault(Fault::Cut(members.to_vec(), joiners.to_vec(), HOUR), SECOND * 60);
+    assert_eq!(cluster.list_serving_epochs()[..epochs.len()], epochs);
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn joiner_becomes_ready_although_one_member_cannot_exchange_blocks_with_it() {

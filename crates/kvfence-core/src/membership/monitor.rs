@@ -40,8 +40,6 @@ struct Peer {
     is_current: bool,
     /// The number of a heartbeat that the node itself has reported as acknowledged, and the receipt of that report.
     report: Option<(u64, Timestamp)>,
-    /// The number of different heartbeats that this node has read since its store was last interrupted.
-    read_count: u8,
     /// What the node has answered since `heartbeat`.
     lease: SilentLease,
 }
@@ -110,17 +108,14 @@ impl Monitor {
                 previous_revision: 0,
                 is_current: true,
                 report: None,
-                read_count: 0,
                 lease: SilentLease::default(),
             };
             let peer = self.peers.entry(incarnation).or_insert(new_peer);
             let get_sequence = |heartbeat: &Stored<Heartbeat>| heartbeat.value.sequence;
-            let is_new = peer.heartbeat.as_ref().map(get_sequence) != heartbeat.map(get_sequence);
-            if is_new {
+            if peer.heartbeat.as_ref().map(get_sequence) != heartbeat.map(get_sequence) {
                 (peer.silent_since, peer.lease) = (now, SilentLease::default());
                 (peer.unchanged_since, peer.previous_revision) = (now, peer.revision);
             }
-            peer.read_count = peer.read_count.saturating_add(is_new.into()).max(1);
             peer.revision = heartbeat.map_or(0, get_write_revision);
             (peer.heartbeat, peer.is_current) = (heartbeat.cloned(), true);
         }
@@ -168,14 +163,9 @@ impl Monitor {
         }
     }
 
-    /// Records that the store has failed or was slow, which may last longer for other nodes.
-    pub fn record_interruption(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.read_count = 0);
-    }
-
-    /// Whether `incarnation` has had no heartbeat since this node's first read after the last interruption.
-    pub fn is_still_in_outage(&self, incarnation: u64) -> bool {
-        self.peers.get(&incarnation).is_some_and(|peer| peer.read_count < 2)
+    /// Whether this node monitors `incarnation`, and has read no heartbeat of it that is later than `revision`.
+    pub fn is_silent_since(&self, incarnation: u64, revision: u64) -> bool {
+        self.peers.get(&incarnation).is_some_and(|peer| peer.revision <= revision)
     }
 
     /// Returns the inquiries that are due for the silent members of the last result.

@@ -63,8 +63,8 @@ pub enum PeerRequest {
         /// The sender's generation.
         generation: Generation,
     },
-    /// Asks a peer to send a [`PeerRequest::CheckAddress`] to a node that has left as unreachable, or whose heartbeat
-    /// has ended a silence.
+    /// Asks a peer to send a [`PeerRequest::CheckAddress`] to a node that gets none from its successors, or whose
+    /// heartbeat has ended a silence.
     RequestCheck {
         /// The sender's advertised address.
         address: Arc<str>,

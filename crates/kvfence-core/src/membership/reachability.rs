@@ -1,7 +1,7 @@
 //! Decides whether a node can be reached at its advertised address.
 //!
 //! Each node checks the addresses of its predecessors, and reports lasting failures through the store. A
-//! node leaves only if a peer reports it and no check from any peer has arrived. One peer with a broken
+//! node leaves only if a peer reports it and no check from any peer has arrived, although it has asked other members for one. One peer with a broken
 //! link therefore removes nobody. A peer reports only while it has contact with some node, so a cluster whose nodes
 //! all block each other keeps its members. A joiner takes blocks only after most of its successors have reached it.
 
@@ -19,6 +19,8 @@ use crate::time::Timestamp;
 const REPORT_FAILURE_COUNT: u32 = 2;
 /// A reported node leaves after this many check intervals without a check from any peer.
 const SILENT_INTERVAL_COUNT: u32 = 3;
+/// The number of further members that a member without checks asks for one after each heartbeat.
+const REQUEST_COUNT: usize = 8;
 /// The longest cause in a report.
 const MAX_CAUSE_CHARACTERS: usize = 256;
 const TIMEOUT_CAUSE: &str = "no answer";
@@ -142,6 +144,8 @@ fn build_check(member: &Member, checker: u64, now: Timestamp) -> PeerCall {
 pub(super) struct OwnAddress {
     /// The start of the time in which the node was running without overload, had the store and received no check.
     unchecked_since: Timestamp,
+    /// The time of the next requests to further members, and their number since `unchecked_since`.
+    further_requests: Option<(Timestamp, usize)>,
     /// The last value read of the node's report key.
     last_report: Option<AddressReport>,
     /// Set from the decision to leave until a check arrives.
@@ -159,7 +163,7 @@ struct Exclusion {
 
 impl OwnAddress {
     pub fn restart_timer(&mut self, now: Timestamp) {
-        self.unchecked_since = now;
+        (self.unchecked_since, self.further_requests) = (now, None);
     }
 
     /// Forgets the checks of an earlier registration.
@@ -179,6 +183,31 @@ impl OwnAddress {
     pub fn is_reached_by_most(&self, successors: &[Member]) -> bool {
         let reached = successors.iter().filter(|member| self.checkers.contains(&member.epoch.incarnation));
         successors.is_empty() || reached.count() * 2 > successors.len()
+    }
+
+    /// Returns the members that the node with `epoch` must ask for a check, if its `successors` have missed a round. Those
+    /// may all be behind one partition, as new nodes in another subnet are, so it asks the others in turn, the oldest first.
+    pub fn select_further_checkers<'a>(
+        &mut self,
+        epoch: Epoch,
+        members: &'a [Member],
+        successors: &[Member],
+        timing: &Timing,
+        now: Timestamp,
+    ) -> Vec<&'a Member> {
+        let first_round = (self.unchecked_since + timing.address_check_interval() * 3 / 2, 0);
+        let (due_at, asked_count) = self.further_requests.unwrap_or(first_round);
+        if now < due_at {
+            return Vec::new();
+        }
+        self.further_requests = Some((now + timing.heartbeat_interval() / 2, asked_count + REQUEST_COUNT));
+        let mut others =
+            Vec::from_iter(members.iter().filter(|each| each.epoch != epoch && !successors.contains(each)));
+        others.sort_unstable_by_key(|member| member.epoch.revision);
+        let start = asked_count.checked_rem(others.len()).unwrap_or(0);
+        others.rotate_left(start);
+        others.truncate(REQUEST_COUNT);
+        others
     }
 
     /// Records a read of the report key. Returns whether the member with `incarnation` must leave.

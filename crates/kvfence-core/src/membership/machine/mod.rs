@@ -47,6 +47,8 @@ struct StoreHealth {
     last_result_at: Option<Timestamp>,
     /// The first result after the last interruption.
     resumed_at: Option<Timestamp>,
+    /// The revision of the first result after the last error.
+    recovery_revision: Option<u64>,
     /// Set from an error until the next result: the time of the next attempt.
     retry_at: Option<Timestamp>,
 }
@@ -182,7 +184,7 @@ impl Machine {
         let snapshot = Snapshot::decode(self.get_view().map(View::get_keys), &result.entries);
         let snapshot = snapshot.inspect_err(|_| self.handle_store_error(now))?;
         let Some((purpose, sent_at)) = self.pending.take() else { return Ok(()) };
-        self.record_result_time(sent_at, now);
+        self.record_result_time(sent_at, result.revision, now);
         let process = &mut self.process;
         if !matches!(purpose, Purpose::Action { .. }) {
             process.directory.apply_snapshot(&snapshot, now);
@@ -223,7 +225,7 @@ impl Machine {
 
     /// Restarts the timers that an interruption of the store invalidates. After an error it may have been restored. A late
     /// result shows only that it may be slow for the other nodes too, so it delays no removal.
-    fn record_result_time(&mut self, sent_at: Timestamp, now: Timestamp) {
+    fn record_result_time(&mut self, sent_at: Timestamp, revision: u64, now: Timestamp) {
         let timing = self.process.config.timing;
         let has_failed = self.store.retry_at.is_some();
         let was_interrupted = has_failed
@@ -236,14 +238,12 @@ impl Machine {
             self.actions.clear();
             self.process.directory.restart_timers(now);
             self.process.own_address.restart_timer(now);
-            if let Some(view) = self.get_view_mut() {
-                view.monitor.record_interruption();
-                if had_outage {
-                    view.monitor.record_outage_end(now);
-                }
-            }
+        }
+        if had_outage && let Some(view) = self.get_view_mut() {
+            view.monitor.record_outage_end(now);
         }
         if has_failed {
+            self.store.recovery_revision = Some(revision);
             match &mut self.role {
                 Role::Joiner(joiner) => joiner.handle_interruption(now),
                 Role::Member(member) => member.view.monitor.restart_timers(now),

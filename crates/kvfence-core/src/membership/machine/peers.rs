@@ -1,5 +1,7 @@
 //! Answers the messages of other nodes.
 
+use std::time::Duration;
+
 use super::{Machine, Role};
 use crate::membership::interface::Output;
 use crate::membership::peer::{PeerCall, PeerReply, PeerRequest};
@@ -9,20 +11,20 @@ impl Machine {
     /// Answers a request from another node.
     pub fn handle_peer_request(&mut self, request: &PeerRequest, now: Timestamp) -> PeerReply {
         let generation = self.get_view().map(|view| view.get_generation());
-        let is_in_outage = matches!(request, PeerRequest::Promise { epoch, .. }
-            if self.get_view().is_some_and(|view| view.monitor.is_still_in_outage(epoch.incarnation)));
+        let shares_outage = matches!(*request, PeerRequest::Promise { epoch, duration, .. }
+            if self.shares_outage(epoch.incarnation, duration, now));
         let process = &mut self.process;
         match *request {
             PeerRequest::Promise { remover, epoch, duration } => {
-                // A remover with a healthy store declines, so a node that alone is cut off is removed. A slow store fails
-                // each node's heartbeats at other times, and an outage ends for each node at another time.
-                let timing = process.config.timing;
-                let is_store_impaired = now > process.heartbeat_at + timing.heartbeat_interval() * 3 / 2
-                    || self.store.retry_at.is_some()
-                    || self.store.resumed_at.is_some_and(|time| now < time + timing.member_timeout);
+                // A shorter lease can end before the next regular heartbeat shows whether the store works.
+                if duration < process.config.timing.member_timeout
+                    && let Role::Member(member) = &mut self.role
+                {
+                    member.request_heartbeat();
+                }
                 let is_granted = process.incarnations.contains(remover)
                     && generation == Some(epoch.generation)
-                    && (is_store_impaired || is_in_outage)
+                    && shares_outage
                     && process.ledger.grant_promise(epoch.incarnation, duration, now);
                 process.counters.promise_count += u64::from(is_granted);
                 if is_granted { PeerReply::Promised } else { PeerReply::Declined }
@@ -71,6 +73,21 @@ impl Machine {
                 PeerReply::Declined
             }
         }
+    }
+
+    /// Whether this node has trouble with the store too. Otherwise it declines a promise of `duration`, so that a node that
+    /// alone is cut off is removed.
+    fn shares_outage(&self, incarnation: u64, duration: Duration, now: Timestamp) -> bool {
+        let timing = self.process.config.timing;
+        let is_late_for_requester =
+            |sent_at: Timestamp| duration < timing.member_timeout && now > sent_at + duration / 12;
+        now > self.process.heartbeat_at + timing.heartbeat_interval() * 3 / 2
+            || self.store.retry_at.is_some()
+            || self.pending.as_ref().is_some_and(|(_, sent_at)| is_late_for_requester(*sent_at))
+            // A slow store fails each node's heartbeats at other times.
+            || self.store.resumed_at.is_some_and(|time| now < time + timing.member_timeout)
+            // An outage can last longer for the requester.
+            || self.get_view().zip(self.store.recovery_revision).is_some_and(|(view, revision)| view.monitor.is_silent_since(incarnation, revision))
     }
 
     fn describe_lease(&self, now: Timestamp) -> PeerReply {

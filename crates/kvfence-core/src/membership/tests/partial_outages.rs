@@ -1,6 +1,7 @@
 //! Outages of the store that begin or end for each node at another time, while the nodes reach each other.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::cluster::{Cluster, SECOND, create_request};
 use crate::membership::promise::PromiseLedger;
@@ -89,6 +90,19 @@ fn node_that_alone_is_cut_off_after_it_has_recovered_from_an_outage_is_removed()
     cluster.run_for(SECOND * 3);
     cluster.nodes[0].reaches_store = false;
     cluster.wait_until(SECOND * 12, |cluster| cluster.read_ring().members.len() == 3);
+}
+
+#[test]
+fn node_that_alone_is_cut_off_is_removed_directly_after_its_join_and_beside_a_late_result() {
+    let mut cluster = Cluster::default().start(3);
+    let joiner = cluster.add_node("joiner");
+    cluster.wait_until_active(SECOND * 3);
+    cluster.nodes[joiner].reaches_store = false;
+    for delay in [SECOND * 3 / 2, Duration::ZERO] {
+        cluster.nodes.iter_mut().for_each(|node| node.result_delay = delay);
+        cluster.run_for(SECOND);
+    }
+    cluster.wait_until(SECOND * 16, |cluster| cluster.read_ring().members.len() == 3);
 }
 
 #[test]

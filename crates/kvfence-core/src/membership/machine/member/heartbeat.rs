@@ -20,7 +20,7 @@ use crate::membership::ring_cache::Record;
 use crate::membership::snapshot::Snapshot;
 use crate::membership::store::{Selector, Transaction, TransactionResult, Write};
 use crate::membership::witness::GapFreeRun;
-use crate::ring::MemberState;
+use crate::ring::{self, MemberState};
 use crate::time::Timestamp;
 
 /// The largest number of records that a member monitors only because they name it as a remover.
@@ -247,8 +247,12 @@ impl Member {
         }
         self.heartbeat_revision = result.revision;
         self.schedule.reply_duration = now.duration_since(sent_at);
-        if now >= process.heartbeat_at + process.config.timing.max_regular_silence() {
-            self.request_checks(process, now);
+        // The removers ask for the number of this heartbeat. If a revert of the store undoes it, they could otherwise
+        // vote before their next regular check.
+        if now >= process.heartbeat_at + process.config.timing.max_regular_silence()
+            && self.view.is_store_restorable()
+        {
+            self.request_checks(&self.view.removers, process, now);
         }
         self.lease.renew_by_heartbeat(sent_at, result.revision, now);
         self.apply_purges(snapshot, process, now)?;
@@ -277,16 +281,19 @@ impl Member {
         self.check_own_standing(snapshot, process, now)
     }
 
-    /// Has the removers ask for the number of the last heartbeat. If a revert of the store undoes it, they could otherwise
-    /// vote before their next regular check.
-    fn request_checks(&self, process: &mut Process, now: Timestamp) {
+    /// Asks `checkers` to check the member's address.
+    fn request_checks<'a>(
+        &self,
+        checkers: impl IntoIterator<Item = &'a ring::Member>,
+        process: &mut Process,
+        now: Timestamp,
+    ) {
         let request = PeerRequest::RequestCheck {
             address: process.config.address.clone(),
             incarnation: self.epoch.incarnation,
         };
-        let removers = self.view.removers.iter().filter(|_| self.view.is_store_restorable());
-        let calls = removers.map(|remover| PeerCall {
-            address: remover.address.clone(),
+        let calls = checkers.into_iter().map(|checker| PeerCall {
+            address: checker.address.clone(),
             request: request.clone(),
             sent_at: now,
         });
@@ -392,6 +399,15 @@ impl Member {
         process: &mut Process,
         now: Timestamp,
     ) -> Result<(), EpochEnd> {
+        let (members, successors) = (&self.view.cache.get_ring().members, &self.view.neighbors.successors);
+        let checkers = process.own_address.select_further_checkers(
+            self.epoch,
+            members,
+            successors,
+            &process.config.timing,
+            now,
+        );
+        self.request_checks(checkers, process, now);
         let report = snapshot.address_report.as_ref().filter(|_| process.goal != Goal::Leave);
         if process.own_address.observe_report(report, self.epoch.incarnation, &process.config.timing, now) {
             process.outputs.extend(report.cloned().map(Output::ReportUnreachable));
