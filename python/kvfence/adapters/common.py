@@ -4,7 +4,7 @@ import functools
 import hashlib
 import inspect
 import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import kvfence
@@ -19,22 +19,19 @@ NON_FINITE_STATUS = "non_finite_state"
 """The status, or the bypass reason, of a store that was dropped because it holds NaN or infinity."""
 
 
-class CallCounter:
-    """Counts the calls of an engine's methods, for events of which the engine notifies no plugin."""
+def observe_method(owner: object, name: str, observer: Callable[..., None]) -> None:
+    """Call `observer` with the arguments of each call of the method `name` of `owner`, before it runs.
 
-    def __init__(self) -> None:
-        self.call_count = 0
+    This is for events of which an engine notifies no plugin.
+    """
+    method = getattr(owner, name)
 
-    def wrap_method(self, owner: object, name: str) -> None:
-        """Replace the method `name` of `owner` with one that counts each call before it runs."""
-        method = getattr(owner, name)
+    @functools.wraps(method)
+    def call_method(*arguments: Any, **keywords: Any) -> Any:
+        observer(*arguments, **keywords)
+        return method(*arguments, **keywords)
 
-        @functools.wraps(method)
-        def call_method(*arguments: Any, **keywords: Any) -> Any:
-            self.call_count += 1
-            return method(*arguments, **keywords)
-
-        setattr(owner, name, call_method)
+    setattr(owner, name, call_method)
 
 
 def compute_digest(*values: object) -> str:

@@ -316,6 +316,24 @@ def test_update_without_a_load_call_disables_the_back_end(
         assert read_pages(controller) == write_pages(controller, 2) == []
 
 
+def test_update_of_another_attention_replica_disables_the_back_end(
+    server: Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """With local control broadcasts, the replicas receive an update in different steps."""
+    store = torch.distributed.HashStore()
+    group = SimpleNamespace(cpu_group=SimpleNamespace(get_group_store=lambda: store))
+    monkeypatch.setattr(parallel_state, "get_world_group", lambda: group)
+    monkeypatch.setattr(runtime_context, "is_control_broadcast_local", lambda: True)
+    monkeypatch.setattr(communication_op, "_control_request_groups", list)
+    with start_controller(server) as controller:
+        assert len(write_pages(controller, 2)) == 2
+        # The other replica's process has its own counter.
+        with mock.patch.dict(vars(weights._updates)):
+            weights.share_weight_updates()
+            assert create_updater().begin_weight_update(BeginWeightUpdateReqInput()).success
+        assert read_pages(controller) == write_pages(controller, 2) == []
+
+
 class Scheduler:
     """The attributes of SGLang's scheduler that the back end reads. The real one needs a GPU."""
 

@@ -22,6 +22,7 @@ pytest.importorskip("lmcache")
 import vllm_setup as setup
 from models import create_model, create_overflowing_model
 from test_vllm_finite import FP8_ACTIVATIONS, run_overflowing_prompt
+from vllm_replicas import UPDATES, join_ranks, update_weights
 from vllm_simulation import Engine, create_prompt, generate_tokens, run_random_workload
 
 # isort: split
@@ -294,6 +295,19 @@ def test_weight_update_stops_loads_and_stores(model_directory, port, tenant, mon
             assert engine.run_prompt(PROMPT, cache_salt=salt) == 0
         assert engine.get_metric(DISABLED_METRIC, "weights_changed") == 1
     store_prompt(config, f"{tenant}-new")
+
+
+@pytest.mark.parametrize("update", UPDATES)
+def test_weight_update_of_another_replica_stops_stores(model_directory, port, tenant, update):
+    config = create_config(model_directory, port)
+    with LMCacheEngine(config) as engine, LMCacheEngine(config) as other:
+        _, worker = join_ranks([engine.workers[0], other.workers[0]], replica_count=2)
+        update_weights(worker, update)
+        worker.execute_dummy_batch()
+        engine.weights += 1
+        engine.run_prompt(PROMPT, cache_salt=tenant)
+    assert engine.get_metric(DISABLED_METRIC, "weights_changed") == 1
+    store_prompt(config, tenant)
 
 
 def test_no_unwritten_page_is_stored_after_a_failed_load(model_directory, port, tenant, monkeypatch):

@@ -307,6 +307,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         if sys.exception() is None and metadata.previous_forward_count == self._forward_count:
             self._forward_count = metadata.forward_count
             self._check_written_pages(metadata)
+            if metadata.requests:
+                self._worker_guard.poll_other_ranks()
             if self._worker_guard.may_store(None):
                 super().wait_for_save()
 

@@ -37,7 +37,11 @@ from kvfence.adapters.sglang.pools import HostPool, is_always_sharded
 from kvfence.adapters.sglang.prefix_times import PrefixTimes, install_insertion_hooks
 from kvfence.adapters.sglang.requests import install_request_guard
 from kvfence.adapters.sglang.server import check_server, describe_server, list_settings
-from kvfence.adapters.sglang.weights import compute_server_weights_digest, count_weight_updates
+from kvfence.adapters.sglang.weights import (
+    compute_server_weights_digest,
+    count_weight_updates,
+    share_weight_updates,
+)
 from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
 from kvfence.adapters.status import REFUSED_CONFIGURATION, UNVERIFIED_WEIGHTS, WEIGHTS_CHANGED, ExportedStatus
 from kvfence.prometheus import ClientCollector
@@ -77,9 +81,10 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         self._tenant = settings.get_tenant()
         self._model_version = settings.require_text("model_version", "it names the model in a purge")
         self._config = config
-        self._weight_update_count = count_weight_updates()
         self._status = ExportedStatus("sglang")
         self._fields = describe_server(config) | {"weights": self._hash_weights()}
+        share_weight_updates()
+        self._weight_update_count = count_weight_updates()
         if may_hide_overflow():
             self._status.record_disabled(HIDDEN_OVERFLOW)
             _logger.error("kvfence is disabled: a quantizer could hide an overflow, as a rank has logged")

@@ -10,7 +10,7 @@ from sglang.srt.managers.scheduler_components import weight_updater
 from sglang.srt.model_executor.weight_checker import WeightChecker
 
 from kvfence.adapters.allowlist import Refusals
-from kvfence.adapters.common import CallCounter, compute_digest, find_caller_variable
+from kvfence.adapters.common import compute_digest, find_caller_variable, observe_method
 from kvfence.adapters.held_files import UnverifiedWeightsError
 from kvfence.adapters.sglang_plugin import (
     get_launch_files,
@@ -18,24 +18,45 @@ from kvfence.adapters.sglang_plugin import (
     list_supplement_sources,
     list_weight_sources,
 )
+from kvfence.adapters.update_flag import UpdateFlag
 from kvfence.adapters.weight_files import ModelFiles, gather_from_group
 from kvfence.adapters.weights import compute_weights_digest
 
+
+class _UpdateCounter:
+    """Counts this rank's updates. Ranks that receive an update in different steps also share `flag`."""
+
+    def __init__(self) -> None:
+        self.call_count = 0
+        self.flag: UpdateFlag | None = None
+
+    def record_call(self, *arguments: Any, **keywords: Any) -> None:
+        self.call_count += 1
+        if self.flag:
+            self.flag.set()
+
+
 # SGLang tells a back end nothing about an update that names no version. The scheduler may already hold
 # references to the public update methods, so the counter wraps functions that these call before they write.
-_update_calls = CallCounter()
-_update_calls.wrap_method(weight_updater.SchedulerWeightUpdaterManager, "_weight_update_error")
-_update_calls.wrap_method(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load")
-_update_calls.wrap_method(weight_updater, "_export_static_state")  # Precedes the release of their memory.
-_update_calls.wrap_method(WeightChecker, "_reset_tensors")
+_updates = _UpdateCounter()
+observe_method(weight_updater.SchedulerWeightUpdaterManager, "_weight_update_error", _updates.record_call)
+observe_method(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load", _updates.record_call)
+# It precedes the release of the weights' memory.
+observe_method(weight_updater, "_export_static_state", _updates.record_call)
+observe_method(WeightChecker, "_reset_tensors", _updates.record_call)
+
+
+def share_weight_updates() -> None:
+    """Count the updates of other attention replicas too, if each receives its own control requests."""
+    is_local = runtime_context.is_control_broadcast_local()
+    _updates.flag = UpdateFlag(parallel_state.get_world_group()) if is_local else None
 
 
 def count_weight_updates() -> int:
-    """Return a number that increases before any write to the weights."""
+    """Return a number that increases before any forward pass with other weights, on any rank."""
     overrides = runtime_context.get_context().overrides_log()
-    return _update_calls.call_count + sum(
-        "model_path" in fields or "weight_version" in fields for _, fields in overrides
-    )
+    override_count = sum("model_path" in fields or "weight_version" in fields for _, fields in overrides)
+    return _updates.call_count + override_count + bool(_updates.flag and _updates.flag.read())
 
 
 def compute_server_weights_digest() -> str:

@@ -8,14 +8,15 @@ import math
 import time
 import uuid
 from collections import Counter
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Container, Mapping
 from typing import Any
 
 from kvfence.adapters.audits import FAILED_AUDIT, Quarantine
+from kvfence.adapters.common import find_caller_variable
 from kvfence.adapters.quantization import HIDDEN_OVERFLOW
 from kvfence.adapters.status import WEIGHTS_CHANGED, AdapterStatus
 from kvfence.adapters.vllm.content import escape_media_names, name_media_by_content
-from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
+from kvfence.adapters.vllm.messages import RESET_METHOD, Adapter, WorkerStatus
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.overflow_policy import OverflowPolicy
 from kvfence.adapters.vllm.page_times import PageTimes
@@ -37,7 +38,8 @@ class SchedulerGuard:
     """Both connectors consult one.
 
     `can_hash_media` states that requests carry their processed media, and `is_decode_engine` that another
-    connector loads a prefill engine's state.
+    connector loads a prefill engine's state. An engine whose experts span data-parallel replicas has
+    `disable_replicas`, which turns the cache off in all of them.
     """
 
     def __init__(
@@ -51,6 +53,7 @@ class SchedulerGuard:
         is_decode_engine: bool = False,
         overflow_policy: OverflowPolicy = _NO_QUANTIZER,
         adapter_name: str = "vllm",
+        disable_replicas: Callable[[], object] | None = None,
     ) -> None:
         self.status = AdapterStatus(adapter_name)
         self.page_times = PageTimes(cache_manager)
@@ -64,6 +67,7 @@ class SchedulerGuard:
         self._can_hash_media = can_hash_media
         self._is_decode_engine = is_decode_engine
         self._overflow_policy = overflow_policy
+        self._disable_replicas = disable_replicas
         # The requests whose written pages the workers check.
         self._unbounded_request_ids: set[str] = set()
         # When a worker last reported NaN or infinity.
@@ -148,7 +152,10 @@ class SchedulerGuard:
                 if not self._overflow_policy.do_pages_show_overflow:
                     return HIDDEN_OVERFLOW
                 self._unbounded_request_ids.add(request.request_id)
-            if request.lora_request and not self._adapters.add_name(request.lora_request):
+            # Another replica applies to these tokens whichever adapter it has in the slot of this one.
+            if request.lora_request and (
+                self._disable_replicas or not self._adapters.add_name(request.lora_request)
+            ):
                 return "lora_request"
             if request.mm_features:
                 if not self._can_hash_media:
@@ -279,6 +286,8 @@ class SchedulerGuard:
                 "the prefix cache was reset, so the weights may have changed. "
                 "Set 'constant_weights' to true if this engine never replaces them.",
             )
+            if self._disable_replicas:
+                self._disable_replicas()
 
     def _record_allocation(self, request: Any, *arguments: Any, **keywords: Any) -> Any:
         if getattr(request, "resumable", False):
@@ -329,6 +338,8 @@ def create_scheduler_guard(
     from kvfence.adapters.vllm.overflow import create_overflow_policy
 
     media_config = config.model_config.multimodal_config
+    core = find_caller_variable("self", "EngineCore")
+    has_shared_experts = config.model_config.is_moe and config.parallel_config.data_parallel_size > 1
     return SchedulerGuard(
         cache_manager,
         options,
@@ -349,6 +360,7 @@ def create_scheduler_guard(
             stores_before_report=stores_before_report,
         ),
         adapter_name=adapter_name,
+        disable_replicas=(lambda: core.collective_rpc(RESET_METHOD)) if has_shared_experts else None,
     )
 
 

@@ -125,7 +125,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         self._load_adapters: dict[str, Adapter] = {}
         self._failed_request_ids: set[str] = set()
         if role == KVConnectorRole.WORKER:
-            self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
+            self._worker_guard = WorkerGuard(
+                vllm_config, constant_weights=self._options.constant_weights, is_stored_by_scheduler=True
+            )
             self._handshake: _Handshake | None = None
         else:
             self._engine_scheduler = find_caller_variable("self", "Scheduler")
@@ -339,7 +341,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         return results
 
     def build_connector_worker_meta(self) -> _Report | None:
-        report = _Report(super().build_connector_worker_meta(), self._worker_guard.take_status())
+        if copies := super().build_connector_worker_meta():
+            self._worker_guard.poll_other_ranks()
+        report = _Report(copies, self._worker_guard.take_status())
         return report if report.copies or report.status != WorkerStatus() else None
 
 
