@@ -9,7 +9,7 @@ from typing import Any
 
 import kvfence
 
-REQUEST_RULES_VERSION = "6"
+REQUEST_RULES_VERSION = "7"
 """In every engine's identity. Incremented when earlier releases of an adapter could store wrong state."""
 
 STORED_STATUSES = frozenset({"committed", "already_present", "in_progress"})

@@ -2,9 +2,12 @@
 
 import ctypes
 import functools
+import importlib.metadata
+import operator
 import os
 import platform
 import re
+import sys
 from typing import Any
 
 import torch
@@ -18,6 +21,32 @@ _KERNEL_VARIABLES = (
     # These change how MKL partitions a sum.
     *("MKL_DOMAIN_NUM_THREADS", "MKL_NUM_STRIPES", "KMP_LIBRARY"),
 )
+# Variables of the kernel libraries and compilers, and those that vLLM's models read without a common prefix.
+_LIBRARY_VARIABLE_PATTERN = re.compile(
+    r"(CUBLAS|CUBLASLT|CUDNN|HIPBLASLT|ROCBLAS|MIOPEN|AITER|DG|FA|FLASH_ATTENTION|FLASHINFER|TRTLLM|TRITON"
+    r"|TORCHINDUCTOR|PYTORCH_TUNABLEOP|TORCH_BLAS|FMHA|GDN|INKLING|LAMPORT|MINIMAX|MONO|MSA|ZAYA)_.*"
+    r"|.*_TF32_.*|TORCH_COMPILE_DISABLE|TORCHDYNAMO_DISABLE|HIP_ONLINE_TUNING|FORCE_NUM_KV_SPLITS|USE_FLAGOS"
+    # These select the order of a sum over ranks. NCCL's other variables name networks and hosts.
+    r"|NCCL_(ALGO|PROTO|NVLS_ENABLE|COLLNET_ENABLE|M(IN|AX)_(NCHANNELS|CTAS))"
+)
+# Locations, diagnostics and compile jobs. For a Service named "triton", Kubernetes sets the first two.
+_NEUTRAL_VARIABLE_PATTERN = re.compile(
+    r"_(HOST|PORT|DIR|PATH|HOME|BASE|FILENAME|LIBRARY|CACHE|LOG|LOGLEVEL|LOGINFO|LOGGING|VERBOSE|PRINT|DUMP"
+    r"|VERSION|COMPILE_THREADS)(_|$)"
+)
+# By path in `torch.backends`: the flags, or their getters, that select a kernel or its accumulator.
+_BACKEND_FLAGS = (
+    *(f"cuda.{name}_sdp_enabled" for name in ("flash", "mem_efficient", "math", "cudnn")),
+    *(f"cuda.matmul.allow_{name}_reduced_precision_reduction" for name in ("fp16", "bf16")),
+    *("cuda.matmul.allow_fp16_accumulation", "cuda.fp16_bf16_reduction_math_sdp_allowed"),
+    *("mkldnn.enabled", "cudnn.enabled"),
+)
+# The packages that supply kernels or model code.
+_KERNEL_PACKAGES = (
+    *("torch", "transformers", "triton", "sglang-kernel", "sgl-kernel", "flashinfer-python", "aiter"),
+    *("amd-aiter", "flash-attn", "flash-attn-3", "flash-attn-4", "deep-gemm", "sgl-deep-gemm"),
+    *("triton-cpu", "nvidia-cutlass-dsl", "zentorch"),
+)
 
 
 def describe_processor(device: Any) -> str:
@@ -30,6 +59,53 @@ def describe_processor(device: Any) -> str:
     features = [torch.backends.cpu.get_cpu_capability(), *sorted(_KERNEL_CPU_FLAGS.intersection(flags))]
     features += [f"{name}={os.environ[name]}" for name in _KERNEL_VARIABLES if os.environ.get(name)]
     return f"cpu {platform.machine()} {' '.join(features)}"
+
+
+def describe_precision(device: Any) -> str:
+    """Return the settings outside the model that select the kernels and number formats of a forward pass."""
+    device = torch.device(device)
+    autocast_dtype = torch.is_autocast_enabled(device.type) and torch.get_autocast_dtype(device.type)
+    matmul = torch.backends.mkldnn.matmul if device.type == "cpu" else torch.backends.cuda.matmul
+    flags = [
+        *operator.attrgetter(*_BACKEND_FLAGS)(torch.backends),
+        torch.are_deterministic_algorithms_enabled,
+    ]
+    flag_bits = "".join(str(int(flag() if callable(flag) else flag)) for flag in flags)
+    order = torch._C._get_sdp_priority_order()
+    library: object
+    # A CPU kernel partitions its sums by the thread count, which changes the rounding.
+    # OpenMP can run fewer threads than PyTorch requests.
+    if device.type == "cpu":
+        # The quotient is zero after `torch.set_flush_denormal`.
+        library = (
+            torch.get_num_threads(),
+            find_team_size(),
+            _get_mkl_thread_counts(),
+            sys.float_info.min / 2,
+        )
+    else:
+        library = torch.backends.cuda.preferred_blas_library()
+    return (
+        f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}, flags {flag_bits}, sdpa {order}, "
+        f"default {torch.get_default_dtype()}, library {library}"
+    )
+
+
+def read_library_variables() -> dict[str, str]:
+    """Return the variables that are set and can select a library's kernels."""
+    return {
+        name: value
+        for name, value in sorted(os.environ.items())
+        if _LIBRARY_VARIABLE_PATTERN.fullmatch(name) and not _NEUTRAL_VARIABLE_PATTERN.search(name)
+    }
+
+
+def list_kernel_packages() -> dict[str, list[str]]:
+    """Return the version of each package that can supply kernels, or an empty list if it is absent."""
+    return {
+        name: [each.version for each in importlib.metadata.distributions(name=name)][:1]
+        for name in _KERNEL_PACKAGES
+    }
 
 
 def find_team_size() -> int | None:
@@ -47,7 +123,7 @@ def find_team_size() -> int | None:
     return None if runtime.omp_get_dynamic() else team_size
 
 
-def get_mkl_thread_counts() -> list[str]:
+def _get_mkl_thread_counts() -> list[str]:
     """Return MKL's own thread count, which threadpoolctl can lower, or an empty list without MKL."""
     return re.findall(r"mkl_get_max_threads\(\) : (\d+)", torch.__config__.parallel_info())
 

@@ -25,9 +25,9 @@ from kvfence.adapters.audits import (
     check_fraction,
     log_committed_blocks,
 )
-from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES
+from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, compute_digest
 from kvfence.adapters.module_copy import copy_modules
-from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.processor import describe_processor, read_library_variables
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
 from kvfence.adapters.state_distance import LayerState, compare_layers
 from kvfence.adapters.state_layout import StateLayout
@@ -141,6 +141,7 @@ class PrefixCache:
                 **description,
                 "weights": weights_digest,
                 "processor": ", ".join(sorted({describe_processor(device) for device in devices})),
+                "environment": compute_digest(read_library_variables()),
                 "torch_version": torch.__version__,
                 "transformers_version": transformers.__version__,
             },

@@ -4,7 +4,6 @@ import copy
 import enum
 import functools
 import numbers
-import operator
 from collections.abc import Sequence
 from typing import Any
 
@@ -24,20 +23,13 @@ from kvfence.adapters.forward_methods import (
     iterate_function_names,
 )
 from kvfence.adapters.interceptors import list_interceptors
-from kvfence.adapters.processor import find_team_size, get_mkl_thread_counts
+from kvfence.adapters.processor import describe_precision, find_team_size
 from kvfence.adapters.reachable_code import ReachableCode
 from kvfence.adapters.vllm.content import hash_content
 from kvfence.adapters.weights import WeightsGuard
 
 _ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
 _ATTRIBUTE_TYPES = (numbers.Number, str, bytes, type(None), enum.Enum, torch.dtype, torch.Tensor)
-# By path in `torch.backends`: the flags, or their getters, that select a kernel or its accumulator.
-_BACKEND_FLAGS = (
-    *(f"cuda.{name}_sdp_enabled" for name in ("flash", "mem_efficient", "math", "cudnn")),
-    *(f"cuda.matmul.allow_{name}_reduced_precision_reduction" for name in ("fp16", "bf16")),
-    *("cuda.matmul.allow_fp16_accumulation", "cuda.fp16_bf16_reduction_math_sdp_allowed"),
-    *("mkldnn.enabled", "cudnn.enabled"),
-)
 
 
 class ModelGuard:
@@ -63,7 +55,7 @@ class ModelGuard:
         self._config_fields = copy.deepcopy(_get_config_fields(model))
         # `save_pretrained` sets the field to the name of the parameters' dtype.
         self._config_dtypes = (model.config.dtype, str(model.dtype).removeprefix("torch."))
-        self._precision = _describe_precision(model.device)
+        self._precision = describe_precision(model.device)
 
     def describe_model(self) -> dict[str, str]:
         """Return the model's identity fields, apart from the digest of the weights."""
@@ -115,7 +107,7 @@ class ModelGuard:
             or bool(list_interceptors())
             or _get_config_fields(self._model) != self._config_fields
             or self._model.config.dtype not in self._config_dtypes
-            or _describe_precision(self._model.device) != self._precision
+            or describe_precision(self._model.device) != self._precision
             or any(module.training for module in self._modules)
             or list(map(describe_forward, self._modules)) != self._forward_descriptions
         )
@@ -253,27 +245,6 @@ def _describe_attribute(value: Any) -> object:
     if isinstance(value, functools.partial):
         return _describe_attribute(value.func), value.args, value.keywords
     return (value.__module__, value.__qualname__) if hasattr(value, "__qualname__") else value
-
-
-def _describe_precision(device: torch.device) -> str:
-    """Return the settings outside the model that select the kernels and number formats of a forward pass."""
-    autocast_dtype = torch.is_autocast_enabled(device.type) and torch.get_autocast_dtype(device.type)
-    matmul = torch.backends.mkldnn.matmul if device.type == "cpu" else torch.backends.cuda.matmul
-    flags = [
-        *operator.attrgetter(*_BACKEND_FLAGS)(torch.backends),
-        torch.are_deterministic_algorithms_enabled,
-    ]
-    flag_bits = "".join(str(int(flag() if callable(flag) else flag)) for flag in flags)
-    order = torch._C._get_sdp_priority_order()
-    # A CPU kernel partitions its sums by the thread count, which changes the rounding.
-    # OpenMP can run fewer threads than PyTorch requests.
-    thread_counts = None
-    if device.type == "cpu":
-        thread_counts = (torch.get_num_threads(), find_team_size(), get_mkl_thread_counts())
-    return (
-        f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}, flags {flag_bits}, sdpa {order}, "
-        f"threads {thread_counts}"
-    )
 
 
 def check_model(model: Any, verified_model_type: str | None) -> None:

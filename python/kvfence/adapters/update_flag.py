@@ -11,7 +11,7 @@ _KEY = "kvfence/weights_changed"
 class UpdateFlag:
     """A flag in the key-value store of `group`, a `GroupCoordinator` of vLLM or SGLang. It is never cleared.
 
-    A rank sets it before its first forward pass with other weights. No other rank completes that pass earlier,
+    A rank sets it before its first forward pass with other weights. No rank completes that pass earlier,
     so one that reads the flag after computing state, and before storing it, stores none from such a pass.
     Neither call is a collective, so the ranks need not make them in the same step.
     """

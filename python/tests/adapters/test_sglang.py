@@ -68,11 +68,17 @@ def test_any_difference_between_servers_misses(server: Server) -> None:
         replace(server, arguments={"attention_backend": "torch_native"}),
         replace(server, arguments={"fp8_gemm_runner_backend": "triton"}),
         replace(server, arguments={"model_loader_extra_config": '{"pattern": "other-{rank}-{part}"}'}),
+        replace(server, arguments={"enable_torch_compile": True}),
+        replace(server, arguments={"moe_dense_tp_size": 1}),
+        replace(server, arguments={"disable_shared_experts_fusion": True}),
+        replace(server, arguments={"enable_nccl_nvls": True}),
         replace(server, kv_dtype=torch.float16),
         replace(server, tp_rank=1),
     ):
         with start_controller(other) as controller:
             assert read_pages(controller) == [], other
+    with mock.patch.object(torch, "get_num_threads", return_value=77), start_controller(server) as controller:
+        assert read_pages(controller) == []
 
 
 def assert_shared_pages(writer: Server, reader: Server) -> None:
@@ -123,6 +129,8 @@ def test_prefill_server_shares_pages_with_a_complete_server(server: Server) -> N
     [
         ("SGLANG_SIMULATE_UNIFORM_EXPERTS", "1", 0),
         ("SGLANG_PP_LAYER_PARTITION", "1,2", 0),
+        ("NCCL_ALGO", "Tree", 0),
+        ("NCCL_SOCKET_IFNAME", "eth7", PAGE_COUNT),
         ("USE_TRITON_W8A8_FP8_KERNEL", "1", 0),
         ("ROCM_QUICK_REDUCE_QUANTIZATION", "INT4", 0),
         ("SGLANG_RUN_ID", "other", PAGE_COUNT),

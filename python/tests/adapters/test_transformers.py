@@ -4,7 +4,7 @@ import functools
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -204,7 +204,33 @@ def test_other_processor_or_precision_misses(
 
 
 @pytest.mark.parametrize(
-    ("name", "value"), [("MKL_CBWR", "COMPATIBLE"), ("ONEDNN_MAX_CPU_ISA", "SSE41"), ("MKL_NUM_STRIPES", "1")]
+    ("set_mode", "value", "default"),
+    [(torch.set_default_dtype, torch.bfloat16, torch.float32), (torch.set_flush_denormal, True, False)],
+)
+def test_other_global_number_format_misses(
+    client: kvfence.Client, tenant: str, set_mode: Callable[[Any], object], value: object, default: object
+) -> None:
+    """OPT counts its positions in a tensor of the default dtype."""
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    set_mode(value)
+    try:
+        assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
+        with pytest.raises(ValueError, match="precision"):
+            cache.prefill(TOKENS)
+    finally:
+        set_mode(default)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("MKL_CBWR", "COMPATIBLE"),
+        ("ONEDNN_MAX_CPU_ISA", "SSE41"),
+        ("MKL_NUM_STRIPES", "1"),
+        ("TORCHINDUCTOR_EMULATE_PRECISION_CASTS", "1"),
+    ],
 )
 def test_variable_that_selects_other_cpu_kernels_is_in_the_identity(
     client: kvfence.Client, tenant: str, monkeypatch: pytest.MonkeyPatch, name: str, value: str

@@ -1,5 +1,6 @@
 """What the connectors refuse, and what separates two engines, on vLLM's real configuration classes."""
 
+import copy
 import dataclasses
 import json
 import logging
@@ -15,6 +16,7 @@ from vllm_simulation import Engine, create_prompt
 
 # isort: split
 import torch
+import transformers
 
 from kvfence.adapters.vllm import acceptance, identity
 from kvfence.adapters.vllm.options import Options
@@ -414,6 +416,8 @@ def test_engines_share_only_if_their_state_is_equal(create_config, monkeypatch):
         "served_model_name": "other",
         "trust_remote_code": True,
         "allow_deprecated_quantization": True,
+        "override_generation_config": {"temperature": 0.5},
+        "compilation_config": {"cache_dir": "/other"},
     }
     assert count_hit_tokens(create_config(**equal_arguments), page_count=99) == ALL_TOKENS
     for arguments in [
@@ -424,6 +428,10 @@ def test_engines_share_only_if_their_state_is_equal(create_config, monkeypatch):
         {"ignore_patterns": ["*.bin"]},
         {"additional_config": {"name": 1}},
         {"attention_config": {"flash_attn_version": 2}},
+        {"enforce_eager": False},
+        {"compilation_config": {"custom_ops": ["-rms_norm"]}},
+        {"compilation_config": {"inductor_compile_config": {"emulate_precision_casts": True}}},
+        {"expert_placement_strategy": "round_robin"},
         {"settings": {"model_version": "2"}},
         {"settings": {"tenant": f"other-{id(monkeypatch)}"}},
         {"settings": {"block_tokens": 2 * BLOCK_TOKENS}},
@@ -436,6 +444,63 @@ def test_engines_share_only_if_their_state_is_equal(create_config, monkeypatch):
     assert count_hit_tokens(create_config()) == ALL_TOKENS
     monkeypatch.setenv("VLLM_FLOAT32_MATMUL_PRECISION", "medium")
     assert count_hit_tokens(create_config()) == 0
+
+
+def test_compiled_engines_share_whatever_their_batch_size(create_config):
+    configs = [create_config(enforce_eager=False, max_num_batched_tokens=each) for each in (128, 64)]
+    assert [count_hit_tokens(config) for config in configs] == [0, ALL_TOKENS]
+
+
+def test_only_a_library_variable_that_selects_kernels_separates_engines(create_config, monkeypatch):
+    config = create_config()
+    count_hit_tokens(config)
+    for name in ("TRITON_CACHE_DIR", "TRITON_SERVICE_HOST", "NCCL_SOCKET_IFNAME", "CUDNN_VERSION"):
+        monkeypatch.setenv(name, "/tmp")
+    assert count_hit_tokens(config) == ALL_TOKENS
+    for name in ("CUBLAS_WORKSPACE_CONFIG", "NCCL_ALGO", "FLASH_ATTENTION_ARCH", "NVIDIA_TF32_OVERRIDE"):
+        monkeypatch.setenv(name, "1")
+        assert count_hit_tokens(config) == 0, name
+
+
+class WorkerBase:
+    """Has a model whose module reads a changed copy of the configuration, as Llama 4 does."""
+
+    def __init__(self, config, **fields):
+        self._config, self._model = config, torch.nn.Sequential(torch.nn.Module())
+        self._model[0].config = copy.deepcopy(config.model_config.hf_config)
+        vars(self._model[0].config).update(fields)
+
+    def get_model(self):
+        return self._model
+
+    def get_draft_model(self):
+        return None
+
+    def count_hit_tokens(self):
+        return count_hit_tokens(self._config)
+
+
+def test_configuration_that_only_a_module_has_is_in_the_identity(create_config, monkeypatch):
+    config = create_config()
+    monkeypatch.setattr(identity, "_hash_weights", lambda _: "weights")
+    hit_counts = [
+        WorkerBase(config, attn_temperature_tuning=is_tuned, _name_or_path=directory).count_hit_tokens()
+        for is_tuned, directory in [(True, "a"), (False, "a"), (True, "b")]
+    ]
+    assert hit_counts == [0, 0, ALL_TOKENS]
+
+
+def test_special_tokens_of_a_model_with_media_are_in_the_identity(create_config, tmp_path):
+    directory = setup.save_media_model(tmp_path / "model")
+    tokenizer = transformers.AutoTokenizer.from_pretrained(directory)
+    tokenizer.save_pretrained(tmp_path / "equal")
+    tokenizer.add_tokens(["<slice>"], special_tokens=True)
+    tokenizer.save_pretrained(tmp_path / "other")
+    hit_counts = [
+        count_hit_tokens(create_config(directory, skip_tokenizer_init=False, tokenizer=str(tmp_path / name)))
+        for name in ("model", "other", "equal")
+    ]
+    assert hit_counts == [0, 0, ALL_TOKENS]
 
 
 def test_only_an_unknown_variable_separates_engines_and_is_logged(create_config, monkeypatch, caplog):

@@ -1,6 +1,5 @@
 """Decides which SGLang servers may use the cache, and describes them for the identity."""
 
-import importlib.metadata
 import logging
 import os
 from collections.abc import Mapping
@@ -15,7 +14,7 @@ from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from kvfence.adapters.allowlist import Refusals, list_plugins
 from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest, hash_settings
-from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.processor import describe_precision, describe_processor, list_kernel_packages
 from kvfence.adapters.quantization import refuse_hidden_overflow
 from kvfence.adapters.sglang.releases import RELEASES
 from kvfence.adapters.sglang.variables import read_identity_variables
@@ -35,6 +34,14 @@ _IDENTITY_ARGUMENTS = frozenset(
         *("rocm_quick_reduce_quantization", "speculative_algorithm", "speculative_draft_attention_backend"),
         *("speculative_attention_mode", "speculative_draft_model_quantization"),
         *("speculative_moe_runner_backend", "speculative_moe_a2a_backend"),
+        *("enable_torch_compile", "disable_shared_experts_fusion", "disable_chunked_prefix_cache"),
+        # These determine how a sum is split among the ranks, and which kernel adds the parts.
+        *("tp_size", "moe_dense_tp_size", "deepep_mode", "enable_eplb", "eplb_algorithm"),
+        *("ep_num_redundant_experts", "ep_dispatch_algorithm", "init_expert_location"),
+        *("disable_custom_all_reduce", "enable_nccl_nvls", "enable_symm_mem", "enable_torch_symm_mem"),
+        *("enable_mscclpp", "enable_scattered_sconv", "boundary_reduction", "enable_aiter_allreduce_fusion"),
+        *("disable_aiter_allreduce_fusion_in_prefill", "disable_aiter_allreduce_fusion_in_decode"),
+        *("flashinfer_allreduce_fusion_backend", "enforce_disable_flashinfer_allreduce_fusion"),
         "model_loader_extra_config",  # Its `pattern` selects the files.
     }
 )
@@ -50,12 +57,10 @@ _NEUTRAL_ARGUMENTS = frozenset(
         *("weight_loader_disable_mmap", "weight_loader_prefetch_checkpoints", "enable_memory_saver"),
         *("weight_loader_prefetch_num_threads", "weight_loader_drop_cache_after_load", "enable_fp32_lm_head"),
         *("enable_weights_cpu_backup", "enable_custom_logit_processor", "nnodes", "node_rank", "nccl_port"),
-        *("dist_timeout", "dist_init_addr", "tp_size", "pp_size", "dp_size", "attn_dp_size"),
+        *("dist_timeout", "dist_init_addr", "pp_size", "dp_size", "attn_dp_size"),
         *("pp_max_micro_batch_size", "pp_async_batch_depth", "load_balance_method", "enable_dp_lm_head"),
         *("enable_dp_attention", "enable_dp_attention_local_control_broadcast", "enable_p2p_check"),
-        *("moe_dense_tp_size", "deepep_mode", "deepep_config", "disable_shared_experts_fusion"),
-        *("enable_eplb", "eplb_algorithm", "ep_num_redundant_experts", "ep_dispatch_algorithm"),
-        *("init_expert_location", "mamba_radix_cache_strategy", "mamba_track_interval", "lora_paths"),
+        *("deepep_config", "mamba_radix_cache_strategy", "mamba_track_interval", "lora_paths"),
         *("max_lora_rank", "max_device_loras", "max_lora_chunk_size", "radix_eviction_policy"),
         *("enable_hierarchical_cache", "hicache_ratio", "hicache_size", "hicache_host_memory_fraction"),
         *("hicache_write_policy", "hicache_io_backend", "hicache_mem_layout", "hicache_storage_backend"),
@@ -97,11 +102,6 @@ _RESTRICTED_ARGUMENTS: Mapping[str, tuple[tuple[object, ...], str]] = {
 # after a hit.
 _BACKENDS_WITHOUT_WINDOW_POOL = ("torch_native",)
 _EXPERT_FIELDS = ("num_experts", "num_local_experts", "n_routed_experts")
-# The packages that supply kernels or model code.
-_KERNEL_PACKAGES = (
-    *("torch", "transformers", "triton", "sglang-kernel", "sgl-kernel", "flashinfer-python", "aiter"),
-    *("amd-aiter", "flash-attn", "flash-attn-3", "flash-attn-4", "deep-gemm", "sgl-deep-gemm"),
-)
 
 
 def get_argument(name: str) -> Any:
@@ -189,7 +189,8 @@ def _check_arguments(refusals: Refusals) -> None:
 
 
 def _read_identity_arguments() -> dict[str, object]:
-    return {
+    prefill_graph = getattr(get_argument("cuda_graph_config"), "prefill", None)
+    return {"prefill_compiler": getattr(prefill_graph, "tc_compiler", "eager")} | {
         name: sorted(value) if isinstance(value := get_argument(name), set) else value
         for name, namespace in _get_namespaces().items()
         if namespace in _IDENTITY_NAMESPACES or name in _IDENTITY_ARGUMENTS
@@ -209,17 +210,13 @@ def list_settings() -> dict[str, dict[str, str]]:
 def describe_server(config: Any) -> dict[str, str]:
     """Return the identity fields that all host pools of this rank share, apart from the weights."""
     model = runtime_context.process_model_config()
+    device = get_argument("device") or "cpu"
     arguments, variables = _read_identity_arguments(), read_identity_variables()
     _logger.info("kvfence shares blocks only with servers that have the same values of %s", list(variables))
     return {
         "sglang_version": sglang.__version__,
         "rules": REQUEST_RULES_VERSION,
-        "packages": compute_digest(
-            {
-                name: [each.version for each in importlib.metadata.distributions(name=name)][:1]
-                for name in _KERNEL_PACKAGES
-            }
-        ),
+        "packages": compute_digest(list_kernel_packages()),
         # The served name, by default the directory, is followed by the page format and the KV dtype.
         "model_name": config.model_name.removeprefix(get_argument("model_path")),
         "model": compute_digest(
@@ -229,7 +226,8 @@ def describe_server(config: Any) -> dict[str, str]:
             model.context_len,
             model.is_multimodal,
         ),
-        "processor": describe_processor(get_argument("device") or "cpu"),
+        "processor": describe_processor(device),
+        "precision": describe_precision(device),
         "arguments": compute_digest(arguments),
         "environment": compute_digest(variables),
         "pipeline_parallel_rank": f"{config.pp_rank}/{config.pp_size}",

@@ -5,6 +5,8 @@ import re
 
 from sglang.srt.environ import Envs
 
+from kvfence.adapters.processor import read_library_variables
+
 # Variables of SGLang and its kernel libraries select kernels, number formats and simulated routing.
 _PREFIXES = ("SGLANG_", "SGL_", "AITER_", "DUMPER_", "FLA_", "FLASHINFER_", "TRTLLM_", "ROCM_QUICK_")
 # Replicas differ in these, which name addresses, ranks, credentials, logs and caches. Elsewhere in a name,
@@ -60,7 +62,7 @@ _NEUTRAL_NAMES = frozenset(
 
 def read_identity_variables() -> dict[str, str]:
     """Return the variables that are set."""
-    return {
+    return read_library_variables() | {
         name: value
         for name, value in sorted(os.environ.items())
         if (name.startswith(_PREFIXES) or name in vars(Envs)) and not _is_neutral(name)

@@ -14,15 +14,17 @@ from contextlib import closing
 from typing import Any
 
 import torch
+import transformers
 from vllm.distributed import get_dp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 from vllm.model_executor.layers.quantization.base_config import QuantizationConfig
 from vllm.model_executor.model_loader.utils import get_model_cls
+from vllm.tokenizers import cached_tokenizer_from_config
 
 from kvfence.adapters.allowlist import list_plugins
 from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest, find_caller_variable, hash_settings
 from kvfence.adapters.held_files import UnverifiedWeightsError
-from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.processor import describe_precision, describe_processor, list_kernel_packages
 from kvfence.adapters.status import UNVERIFIED_WEIGHTS
 from kvfence.adapters.vllm.acceptance import get_setting
 from kvfence.adapters.vllm.groups import FULL_ATTENTION, SLIDING_WINDOW, list_groups
@@ -51,17 +53,37 @@ _IGNORED_FIELDS = {
         *("sleep_preserve_parameter_names", "sleep_mode_backend", "sleep_mode_offload_cudagraph"),
         # Described separately, in their effective form.
         *("hf_config", "hf_text_config", "hf_overrides", "multimodal_config"),
+        # `compilation_config`, `_list_module_configs` and `_list_media_tokens` cover their effect.
+        *("enforce_eager", "generation_config", "override_generation_config"),
+        *("tokenizer", "tokenizer_mode", "tokenizer_revision", "skip_tokenizer_init"),
         # These act before the tokens or after the logits.
-        *("tokenizer", "tokenizer_mode", "tokenizer_revision", "skip_tokenizer_init", "renderer_num_workers"),
         *("allowed_local_media_path", "allowed_media_domains", "io_processor_plugin", "logits_processors"),
         *("seed", "max_logprobs", "logprobs_mode", "use_fp64_gumbel", "return_sampling_mask"),
-        *("generation_config", "override_generation_config", "enforce_eager", "masked_token_ids"),
+        *("renderer_num_workers", "masked_token_ids"),
     },
     "model_config.multimodal_config": {
         *("mm_processor_cache_gb", "mm_shm_cache_buffer_name", "mm_shm_cache_max_object_size_mb"),
         *("skip_mm_profiling", "mm_tensor_ipc", "mm_ipc_gpu_memory_gb"),
     },
     "attention_config": set(),
+    "compilation_config": {
+        # Locations, and what vLLM records while it builds and compiles the model.
+        *("debug_dump_path", "cache_dir", "local_cache_dir", "compile_cache_save_format", "traced_files"),
+        *("enabled_custom_ops", "disabled_custom_ops", "compilation_time", "encoder_compilation_time"),
+        *("static_forward_context", "static_all_moe_layers", "fast_moe_cold_start"),
+        # Batch sizes. These, and a CUDA graph's padding, affect the state only as batching does.
+        *("compile_sizes", "compile_ranges_endpoints", "decoder_replay_trim_threshold"),
+        *("cudagraph_mode", "use_breakable_cudagraph", "cudagraph_num_of_warmups", "cudagraph_copy_inputs"),
+        *("cudagraph_specialize_lora", "cudagraph_mm_encoder", "cudagraph_decoder_replay"),
+        *("cudagraph_capture_sizes", "max_cudagraph_capture_size", "decoder_replay_cudagraph_capture_sizes"),
+        *("prefill_cudagraph_capture_token_sizes", "max_prefill_cudagraph_capture_tokens"),
+        *("decode_cudagraph_capture_request_sizes", "max_decode_cudagraph_capture_requests"),
+        *("max_decode_cudagraph_capture_tokens", "encoder_cudagraph_token_budgets"),
+        *("encoder_cudagraph_max_token_budget", "encoder_cudagraph_max_vision_items_per_batch"),
+        "encoder_cudagraph_max_frames_per_batch",
+        # Described separately, in a form that is equal in all processes.
+        *("inductor_compile_config", "custom_ops"),
+    },
     "kernel_config": {"enable_jit_warmup", "enable_cutedsl_warmup"},
     "mamba_config": set(),
     "lora_config": {"max_loras", "max_cpu_loras"},
@@ -77,7 +99,9 @@ _INCLUDED_SETTINGS = (
     *(f"cache_config.{name}" for name in ("sliding_window_cache_dtype", "prefix_caching_hash_algo")),
     *(f"cache_config.{name}" for name in ("mamba_cache_dtype", "mamba_ssm_cache_dtype")),
     *(f"parallel_config.{name}" for name in ("tensor_parallel_size", "pipeline_parallel_size")),
-    *(f"parallel_config.{name}" for name in ("enable_expert_parallel", "all2all_backend")),
+    *(f"parallel_config.{name}" for name in ("enable_expert_parallel", "all2all_backend", "mori_ep_v2")),
+    *(f"parallel_config.{name}" for name in ("expert_placement_strategy", "disable_custom_all_reduce")),
+    "parallel_config.enable_hc_sp",
     *(f"load_config.{name}" for name in ("load_format", "ignore_patterns", "model_loader_extra_config")),
     "num_hash_lookahead_tokens",
     "additional_config",
@@ -106,9 +130,12 @@ def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, A
     _log_separating_names(config, variables)
     fields = {
         "software": " ".join(importlib.metadata.version(name) for name in ("vllm", "torch", "transformers")),
+        "packages": compute_digest(list_kernel_packages()),
         "rules": REQUEST_RULES_VERSION,
         "plugins": compute_digest(list_plugins("vllm.general_plugins", "vllm.platform_plugins")),
         "processor": _describe_kernels(config, kv_cache_config, tensors[0].device),
+        "precision": describe_precision(tensors[0].device),
+        "modules": compute_digest(_list_module_configs(), _list_media_tokens(config.model_config)),
         "backends": ",".join(sorted(backend.get_name() for backend in get_current_attn_backends(config))),
         "weights": _hash_weights(config),
         "settings": _hash_settings(config),
@@ -133,6 +160,7 @@ def list_settings(config: Any) -> dict[str, dict[str, str]]:
     for path in _IGNORED_FIELDS:
         settings |= hash_settings(_describe_section(get_setting(config, path), path), f"{path}.")
     settings |= hash_settings(config.model_config.hf_config.to_dict() | {"_name_or_path": None}, "hf_config.")
+    settings |= hash_settings(_describe_compiler_options(config.compilation_config), "compilation_config.")
     variables = {name: value for name, value in read_identity_variables().items() if name in os.environ}
     return {"settings": settings, "environment": hash_settings(variables)}
 
@@ -157,6 +185,31 @@ def _describe_kernels(config: Any, kv_cache_config: Any, device: Any) -> str:
         for spec in group.specs
     }
     return " ".join([describe_processor(device), *sorted(kernels)])
+
+
+def _list_module_configs() -> list[object]:
+    """Return the configurations that the loaded modules read, which can be changed copies of `hf_config`.
+
+    Llama 4 adds `attn_temperature_tuning` from the generation configuration to such a copy.
+    """
+    if (worker := find_caller_variable("self", "WorkerBase")) is None:
+        return []
+    models = [each for each in (worker.get_model(), worker.get_draft_model()) if each is not None]
+    values = [getattr(module, "config", None) for model in models for module in model.modules()]
+    configs = {id(each): each for each in values if isinstance(each, transformers.PreTrainedConfig)}
+    # The private fields include the model's location.
+    return [
+        _describe_plain_value({name: value for name, value in sorted(vars(each).items()) if name[0] != "_"})
+        for each in configs.values()
+    ]
+
+
+def _list_media_tokens(model_config: Any) -> list[tuple[str, int]]:
+    """Some models find the positions of media by ids that they read from the tokenizer."""
+    tokenizer = (
+        cached_tokenizer_from_config(model_config) if model_config.supports_multimodal_inputs else None
+    )
+    return [] if tokenizer is None else sorted(tokenizer.get_added_vocab().items())
 
 
 def _order_dimensions(tensor: Any) -> list[int]:
@@ -231,9 +284,22 @@ def _hash_settings(config: Any) -> str:
         [get_setting(config, path) for path in _INCLUDED_SETTINGS],
         # The replicas split the experts, and their number selects the kernels that combine the results.
         config.model_config.is_moe and config.parallel_config.data_parallel_size,
+        _describe_compiler_options(config.compilation_config),
         _describe_quantization_file(config),
         [_list_explicit_overlay_keys(each) for each in list_model_configs(config)],
     )
+
+
+def _describe_compiler_options(compilation_config: Any) -> dict[str, object]:
+    """A custom pass in Inductor's options has a digest of its source."""
+    options = sorted(compilation_config.inductor_compile_config.items())
+    return {
+        "custom_ops": sorted(set(compilation_config.custom_ops)),
+        "inductor_compile_config": [
+            (name, value.uuid() if hasattr(value, "uuid") else _describe_plain_value(value))
+            for name, value in options
+        ],
+    }
 
 
 def _describe_quantization_file(config: Any) -> object:
@@ -244,20 +310,20 @@ def _describe_quantization_file(config: Any) -> object:
     has_embedded_fields = getattr(model_config.hf_config, "quantization_config", None)
     if has_embedded_fields and model_config.quantization not in _SPLIT_QUANTIZATION_METHODS:
         return None
-    return _describe_quantization_value(config.quant_config)
+    return _describe_plain_value(config.quant_config)
 
 
-def _describe_quantization_value(value: object) -> object:
+def _describe_plain_value(value: object) -> object:
     """Return the JSON-like content of `value`. vLLM derives a configuration's other objects from that."""
     if isinstance(value, QuantizationConfig):
         value = {name: each for name, each in sorted(vars(value).items()) if name not in _LOAD_TIME_FIELDS}
     if isinstance(value, Mapping):
-        return [(key, _describe_quantization_value(each)) for key, each in value.items()]
+        return [(key, _describe_plain_value(each)) for key, each in value.items()]
     if isinstance(value, list | tuple | set):
         # vLLM builds lists of module names from sets, whose order differs between processes.
         if all(isinstance(each, str) for each in value):
             return sorted(value)
-        return [_describe_quantization_value(each) for each in value]
+        return [_describe_plain_value(each) for each in value]
     return value if isinstance(value, str | int | float) else None
 
 

@@ -12,7 +12,7 @@ from kvfence.adapters.audits import Comparison
 from kvfence.adapters.state_time import PortableTime
 
 RESET_METHOD = "record_kvfence_cache_reset"
-"""The method that `WorkerGuard` adds to vLLM's worker. It turns the cache off in all data-parallel replicas."""
+"""The method that `WorkerGuard` adds to vLLM's worker. It turns the cache off in all replicas."""
 
 PagePairs = list[list[tuple[int, int]]]
 """For each KV cache group: the ids of each loaded page of an audit and of its recomputation."""

@@ -5,6 +5,8 @@ import re
 
 from vllm import envs
 
+from kvfence.adapters.processor import read_library_variables
+
 # Addresses, ranks, locations, logs and other connectors, in which replicas differ. For a Service whose name
 # starts with "vllm", Kubernetes also sets variables with HOST and PORT.
 _DEPLOYMENT_PATTERN = re.compile(
@@ -13,7 +15,10 @@ _DEPLOYMENT_PATTERN = re.compile(
 # vLLM, its plugins and its linear attention also read variables that `envs` does not declare.
 _UNDECLARED_PREFIXES = ("VLLM_", "FLA_", "USE_DEFAULT_FLA_NORM")
 # `compile_factors` omits these. The first selects the method and the kernels of an online quantization.
-_UNCOMPILED_NAMES = ("VLLM_RELOAD_MODE", "VLLM_ZENTORCH_WEIGHT_PREPACK")
+_UNCOMPILED_NAMES = (
+    *("VLLM_RELOAD_MODE", "VLLM_ZENTORCH_WEIGHT_PREPACK"),
+    *("VLLM_TUNED_CONFIG_FOLDER", "VLLM_FLASHINFER_AUTOTUNE_SKIP_OPS"),
+)
 # Without the prefix `VLLM_`. `compile_factors` already omits further ones.
 _NEUTRAL_NAMES = frozenset(
     {
@@ -97,7 +102,7 @@ def read_identity_variables() -> dict[str, object]:
         for name, value in os.environ.items()
         if name.startswith(_UNDECLARED_PREFIXES) and name not in declared
     }
-    return {
+    return read_library_variables() | {
         name: value
         for name, value in sorted(variables.items())
         if not _DEPLOYMENT_PATTERN.search(name) and name.removeprefix("VLLM_") not in _NEUTRAL_NAMES
