@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 import vllm_setup as setup
+from test_vllm_guards import AdapterManager, LoRARequest
 from test_vllm_lora_restarts import remove_adapter_hooks  # noqa: F401
 from test_vllm_scheduler import CASES, create_config, model_directory  # noqa: F401
 from vllm_setup import BLOCK_TOKENS, OFFLOADING, PAGE_TOKENS, ROUTES
@@ -163,6 +164,38 @@ def test_audit_of_a_reused_page_is_skipped(create_config, route):
         reader.scheduler.kv_cache_manager.evict_blocks(set(range(1, 128)))
         reader.run_prompt([3, 4])
         assert get_results(reader) == {"skipped": 1}
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_audit_request_has_sampling_parameters_that_the_front_end_accepted(create_config, route):
+    """With `return_sampling_mask`, it rejects greedy requests and those without `top_k`."""
+    config = create_config(route, ALWAYS)
+    with Engine(config) as writer, Engine(config) as reader:
+        writer.run_prompt(PROMPT)
+        reader.run_prompt(PROMPT, sampling={"temperature": 0.5, "top_k": 7})
+        _, audit = reader._runs.values()
+        assert (audit.request.sampling_params.temperature, audit.request.sampling_params.top_k) == (0.5, 7)
+        assert get_results(reader) == {"passed": 1}
+
+
+@pytest.mark.parametrize(("max_num_seqs", "expected_result"), [(1, "skipped"), (4, "passed")])
+@pytest.mark.parametrize("route", ROUTES)
+def test_audit_request_uses_no_adapter_after_its_caller(create_config, route, max_num_seqs, expected_result):
+    """The operator may delete the adapter's files after the last answer."""
+    config = create_config(route, ALWAYS, enable_lora=True, max_num_seqs=max_num_seqs)
+    lora_request = LoRARequest("name", 1, "/adapter")
+    for _ in range(2):
+        with Engine(config) as engine:
+            AdapterManager().load(1, 1.0)
+            engine.run_prompt([5, 6])
+            run = engine.add_request(PROMPT, 4, lora_request=lora_request)
+            while not run.request.is_finished():
+                engine.run_step()
+            started_ids = set(engine._runs)
+            engine.run_until_idle()
+            assert set(engine._runs) == started_ids
+            engine.run_prompt([3, 4])
+    assert (run.hit_tokens, get_results(engine)) == (HIT_TOKENS, {expected_result: 1})
 
 
 @setup.requires_offloading

@@ -135,9 +135,11 @@ class Engine:
                     words = tensors[name].view(torch.int64).view(page_count, page_tokens, -1).numpy()
                     self._layers.append((f"{rank}.{name}", group_id, words))
 
-    def add_request(self, prompt, output_count=1, *, content=None, extra_args=None, **fields):
+    def add_request(self, prompt, output_count=1, *, content=None, extra_args=None, sampling=None, **fields):
         index = next(self._request_ids)
-        parameters = SamplingParams(max_tokens=output_count, ignore_eos=True, extra_args=extra_args)
+        parameters = SamplingParams(
+            max_tokens=output_count, ignore_eos=True, extra_args=extra_args, **sampling or {}
+        )
         request = Request(
             str(index),
             list(prompt),

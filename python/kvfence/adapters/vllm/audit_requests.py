@@ -13,10 +13,11 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from vllm.sampling_params import SamplingParams
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 
 import kvfence
 from kvfence.adapters.audits import AuditedBlock, Auditor, Comparison
+from kvfence.adapters.common import observe_method
 from kvfence.adapters.vllm import groups
 from kvfence.adapters.vllm.messages import PagePairs
 from kvfence.adapters.vllm.options import Options
@@ -26,6 +27,8 @@ _logger = logging.getLogger("vllm.kvfence")
 
 # The noise of recurrent state, and of attention to selected tokens, has not been measured.
 _AUDITED_KINDS = {groups.FULL_ATTENTION, groups.MLA, groups.SLIDING_WINDOW, groups.CHUNKED}
+# An audit request passes no front end, whose rules for these depend on the engine's settings.
+_VALIDATED_PARAMETERS = ("temperature", "top_k", "watermarking")
 
 
 @dataclass
@@ -65,6 +68,10 @@ class AuditRequests:
             for each in self._groups
         )
         self._audit: _Audit | None = None
+        # Each unfinished audit request with a LoRA adapter, and its caller's request.
+        self._lora_requests: list[tuple[Any, Any]] = []
+        if scheduler.vllm_config.lora_config:
+            observe_method(scheduler, "schedule", self._abort_orphaned_requests)
 
     def plan_step(
         self, scheduled_token_counts: Mapping[str, int], loaded_blocks: Mapping[str, Sequence[int]]
@@ -107,6 +114,13 @@ class AuditRequests:
                 {page.block_id for page, entry in pages if entry and page.block_hash == entry}
             )
 
+    def _abort_orphaned_requests(self, *arguments: Any, **keywords: Any) -> None:
+        """A worker raises if it must read a deleted adapter again. Only callers keep its files in use."""
+        for audit_request, request in self._lora_requests:
+            if request.is_finished():
+                self._scheduler.finish_requests(audit_request.request_id, RequestStatus.FINISHED_ABORTED)
+        self._lora_requests = [each for each in self._lora_requests if not each[0].is_finished()]
+
     def _skip_audit(self) -> None:
         self._audit = None
         self._auditor.record_skipped()
@@ -131,10 +145,13 @@ class AuditRequests:
 
     def _start_audit(self, request: Any, block_index: int) -> None:
         limits = {"max_load_tokens": 0, "max_offload_tokens": 0}
+        caller = request.sampling_params
+        parameters = {name: getattr(caller, name) for name in _VALIDATED_PARAMETERS if hasattr(caller, name)}
         audit_request = Request(
             f"kvfence-audit-{uuid.uuid4().hex}",
             list(request.all_token_ids[: (block_index + 1) * self._block_tokens]),
-            SamplingParams(max_tokens=1, temperature=0, extra_args={"kv_transfer_params": limits}),
+            # With its own seed, it draws no random number that another request would have got.
+            SamplingParams(**parameters, seed=0, max_tokens=1, extra_args={"kv_transfer_params": limits}),
             None,
             client_index=request.client_index,
             lora_request=request.lora_request,
@@ -153,6 +170,8 @@ class AuditRequests:
         block = AuditedBlock(hashes[self._hashes_per_block - 1], block_index, hashes[-1])
         self._scheduler.add_request(audit_request)
         self._audit = _Audit(block, audit_request, page_tables)
+        if request.lora_request:
+            self._lora_requests.append((audit_request, request))
 
     def _advance_audit(self, scheduled_token_counts: Mapping[str, int]) -> PagePairs:
         audit = self._audit
