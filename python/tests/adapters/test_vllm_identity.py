@@ -132,6 +132,13 @@ def test_rope_that_depends_on_the_batch_is_refused(
             Engine(config)
 
 
+def test_request_ids_that_can_repeat_are_refused(create_config, monkeypatch):
+    """vLLM raises at a retry of an aborted request whose load still runs."""
+    monkeypatch.setenv("VLLM_DISABLE_REQUEST_ID_RANDOMIZATION", "1")
+    with pytest.raises(ValueError, match="request ids can repeat"), Engine(create_config()):
+        pass
+
+
 def test_installed_plugin_misses(create_config, tmp_path, monkeypatch):
     config = create_config()
     count_hit_tokens(config)

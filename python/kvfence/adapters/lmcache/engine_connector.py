@@ -19,7 +19,6 @@ from typing import Any
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPWorkerMetadata
 from lmcache.integration.vllm.lmcache_mp_metrics import LMCacheMPConnectorStats, LMCacheMPPromMetrics
-from vllm import envs
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
 
 from kvfence.adapters.allowlist import SERVE_SETTING, Refusals
@@ -375,11 +374,6 @@ def _check_settings(values: dict[str, Any], kv_cache_config: Any) -> None:
         find_caller_variable("self", "MultiConnector") is not None,
         "it is a child of MultiConnector",
         _USE_VLLM_ADAPTER,
-    )
-    refusals.refuse_if(
-        envs.VLLM_DISABLE_REQUEST_ID_RANDOMIZATION,
-        "request ids can repeat, and the LMCache server caches a prompt's hashes by request id",
-        "unset VLLM_DISABLE_REQUEST_ID_RANDOMIZATION",
     )
     group_count = len(kv_cache_config.kv_cache_groups)
     refusals.require_one_of("the number of KV cache groups", group_count, [1], _USE_VLLM_ADAPTER)

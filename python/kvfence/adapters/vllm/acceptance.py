@@ -199,6 +199,12 @@ def _check_settings(
             _PREFILL_DECODE_CONNECTORS,
             "remove it: kvfence cannot verify the state that another cache loads",
         )
+    # This module also runs on untested releases, which may lack the variable.
+    refusals.refuse_if(
+        getattr(importlib.import_module("vllm.envs"), "VLLM_DISABLE_REQUEST_ID_RANDOMIZATION", False),
+        "request ids can repeat, and an id stays in use until the transfers of its finished request end",
+        "unset VLLM_DISABLE_REQUEST_ID_RANDOMIZATION",
+    )
     if _is_old_release():
         stage_count = config.parallel_config.pipeline_parallel_size
         refusals.require_one_of("parallel_config.pipeline_parallel_size", stage_count, [1], "use vLLM 0.36")

@@ -51,7 +51,7 @@ _NEUTRAL_NAMES = frozenset(
             "ENABLE_COHERE_API",
         ),
         *("GPT_OSS_SYSTEM_TOOL_MCP_LABELS", "GPT_OSS_HARMONY_SYSTEM_INSTRUCTIONS", "SYSTEM_START_DATE"),
-        *("ALLOW_RUNTIME_LORA_UPDATING", "LORA_RESOLVER_HF_REPO_LIST", "DISABLE_REQUEST_ID_RANDOMIZATION"),
+        *("ALLOW_RUNTIME_LORA_UPDATING", "LORA_RESOLVER_HF_REPO_LIST"),
         # It only permits a `max_model_len`, which is in the identity.
         "ALLOW_LONG_MAX_MODEL_LEN",
         # These act after the logits.
