@@ -1,5 +1,6 @@
 """`kvfence check-model`, on directories that have only a configuration."""
 
+import json
 import os
 import re
 import subprocess
@@ -32,6 +33,29 @@ def test_accepted_model_has_a_block_size(check_model):
     assert (status, output.count(": accepted")) == (0, 2)
     # 2 layers with 2 heads, each with a key and a value of 64 elements of 2 bytes.
     assert output.count("256 tokens, 0.25 MiB") == 2
+
+
+@pytest.mark.parametrize(
+    ("route", "settings", "expected_status"),
+    [
+        (setup.OFFLOADING, {"audit_fraction": 0.01, "host_buffer_bytes": 1 << 30}, 0),
+        (setup.DIRECT, {"staging_bytes": 1 << 30, "force_staging": True}, 0),
+        (setup.DIRECT, {"unknown_name": 1}, 2),
+    ],
+)
+def test_each_setting_of_a_connector_is_accepted(check_model, route, settings, expected_status):
+    transfer = route | {"kv_role": "kv_both", "kv_connector_extra_config": settings}
+    status, _ = check_model(Family("llama"), "--kv-transfer-config", json.dumps(transfer))
+    assert status == expected_status
+
+
+def test_settings_of_a_child_of_multi_connector_count(check_model):
+    children = [{"kv_connector": "NixlConnector", "kv_connector_extra_config": {"backends": ["UCX"]}}]
+    children.append(setup.DIRECT | {"kv_connector_extra_config": {"block_tokens": 512}})
+    transfer = {"kv_connector": "MultiConnector", "kv_role": "kv_both"}
+    transfer["kv_connector_extra_config"] = {"connectors": children}
+    status, output = check_model(Family("llama"), "--kv-transfer-config", json.dumps(transfer))
+    assert (status, output.count("512 tokens")) == (0, 2)
 
 
 def test_only_the_tier_accepts_speculative_decoding(check_model, monkeypatch):

@@ -19,7 +19,6 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 import kvfence
-from kvfence.adapters.audits import FRACTION_SETTING
 from kvfence.adapters.common import describe_extras, find_caller_variable
 from kvfence.adapters.vllm.acceptance import DIRECT_COVERAGE, check_configuration
 from kvfence.adapters.vllm.audit_pages import compare_pages
@@ -29,7 +28,7 @@ from kvfence.adapters.vllm.identity import describe_worker, get_model_version, l
 from kvfence.adapters.vllm.lora_restarts import install_restart_hook
 from kvfence.adapters.vllm.messages import PagePairs, StepPlan, StepReport, WorkerStatus
 from kvfence.adapters.vllm.metrics import ClientSampler, DirectMetrics, DirectStats
-from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.options import DIRECT_SETTINGS, Options
 from kvfence.adapters.vllm.pages import (
     MAX_BLOCK_BYTES,
     DirectPages,
@@ -91,12 +90,7 @@ class KvfenceConnector(KVConnectorBase_V1):
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        self._options = Options.parse(
-            self._kv_transfer_config.kv_connector_extra_config,
-            "force_staging",
-            "staging_bytes",
-            FRACTION_SETTING,
-        )
+        self._options = Options.parse(self._kv_transfer_config.kv_connector_extra_config, *DIRECT_SETTINGS)
         check_configuration(vllm_config, kv_cache_config, self._options, DIRECT_COVERAGE)
         request_page_zeroing(kv_cache_config)
         self._is_decode_engine = has_consumer_sibling(vllm_config)

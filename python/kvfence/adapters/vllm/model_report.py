@@ -15,8 +15,9 @@ from kvfence.adapters.releases import find_untested_release
 from kvfence.adapters.vllm import acceptance
 from kvfence.adapters.vllm.cache_plan import create_empty_model, plan_caches
 from kvfence.adapters.vllm.groups import list_groups
-from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.options import DIRECT_SETTINGS, TIER_SETTINGS, Options
 from kvfence.adapters.vllm.overflow import check_router, create_overflow_policy
+from kvfence.adapters.vllm.siblings import iterate_connectors
 from kvfence.adapters.vllm.tier_connector import choose_pages_per_chunk
 from kvfence.adapters.weight_norms import UnboundedError
 
@@ -57,7 +58,7 @@ def parse_engine_arguments(arguments: Sequence[str]) -> argparse.Namespace:
 def check_connector(engine_arguments: argparse.Namespace, connector: Connector) -> Verdict:
     """Of a `--kv-transfer-config` in `engine_arguments`, only kvfence's settings count."""
     arguments = AsyncEngineArgs.from_cli_args(copy.deepcopy(engine_arguments))
-    settings = _DEFAULT_SETTINGS | getattr(arguments.kv_transfer_config, "kv_connector_extra_config", {})
+    settings = _DEFAULT_SETTINGS | _find_settings(arguments.kv_transfer_config)
     if message := find_untested_release([connector.coverage.releases], settings):
         return Verdict(False, [message])
     arguments.kv_transfer_config = KVTransferConfig(
@@ -73,6 +74,14 @@ def check_connector(engine_arguments: argparse.Namespace, connector: Connector) 
         return _check_layers(config, settings, connector)
     except RefusalError as error:
         return Verdict(False, error.reasons)
+
+
+def _find_settings(transfer: Any) -> dict[str, Any]:
+    """`transfer` is a `KVTransferConfig` or `None`. Other connectors do not count."""
+    names = [None, *(each.class_name for each in CONNECTORS)]
+    children = iterate_connectors(vars(transfer)) if transfer else ()
+    fields = next((each for each in children if each.get("kv_connector") in names), {})
+    return dict(fields.get("kv_connector_extra_config", {}))
 
 
 def _check_layers(config: Any, settings: Mapping[str, Any], connector: Connector) -> Verdict:
@@ -103,7 +112,9 @@ def _check_layers(config: Any, settings: Mapping[str, Any], connector: Connector
 
 def _describe_layout(config: Any, cache_config: Any, settings: Mapping[str, Any]) -> list[str]:
     groups = list_groups(cache_config)
-    page_count = choose_pages_per_chunk(config, cache_config, Options.parse(settings, "host_buffer_bytes"))
+    # The same settings get a verdict for both connectors.
+    options = Options.parse(settings, *DIRECT_SETTINGS, *TIER_SETTINGS)
+    page_count = choose_pages_per_chunk(config, cache_config, options)
     block_tokens = page_count * max(each.page_tokens for each in groups)
     block_bytes = page_count * cache_config.max_stage_bytes_per_block
     return [

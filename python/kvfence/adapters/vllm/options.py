@@ -13,6 +13,9 @@ from kvfence.adapters.settings import Settings
 REFUSED_KEY = "kvfence_is_refused"
 """In the settings of a connector that must serve without the cache. They reach every process."""
 
+DIRECT_SETTINGS = ("force_staging", "staging_bytes", FRACTION_SETTING)
+TIER_SETTINGS = ("host_buffer_bytes", FRACTION_SETTING)
+
 _GIBIBYTE = 1 << 30
 _COMMON_NAMES = ("model_version", "verified_model_type", "block_tokens", "lookup_timeout", "constant_weights")
 

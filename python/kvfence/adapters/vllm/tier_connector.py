@@ -26,7 +26,6 @@ from vllm.distributed.kv_transfer.kv_connector.v1.offloading_connector import Of
 from vllm.v1.kv_offload.cpu.shared_offload_region import SHM_PATH
 
 import kvfence
-from kvfence.adapters.audits import FRACTION_SETTING
 from kvfence.adapters.common import compute_digest, describe_extras, find_caller_variable
 from kvfence.adapters.outdated_state import OutdatedState
 from kvfence.adapters.vllm.acceptance import OFFLOADING_COVERAGE, check_configuration, get_setting
@@ -39,7 +38,7 @@ from kvfence.adapters.vllm.lora_restarts import install_restart_hook
 from kvfence.adapters.vllm.messages import Adapter, PagePairs, WorkerStatus
 from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_client_samples
 from kvfence.adapters.vllm.offload_limit import install_limit_filter
-from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.options import TIER_SETTINGS, Options
 from kvfence.adapters.vllm.pages import choose_pages_per_block
 from kvfence.adapters.vllm.prefill_meter import PrefillMeter
 from kvfence.adapters.vllm.row_reservations import RowReservations
@@ -348,9 +347,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
 
 
 def _parse_options(config: Any) -> Options:
-    return Options.parse(
-        config.kv_transfer_config.kv_connector_extra_config, "host_buffer_bytes", FRACTION_SETTING
-    )
+    return Options.parse(config.kv_transfer_config.kv_connector_extra_config, *TIER_SETTINGS)
 
 
 def choose_pages_per_chunk(config: Any, kv_cache_config: Any, options: Options) -> int:
