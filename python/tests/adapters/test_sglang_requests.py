@@ -2,6 +2,7 @@
 
 import inspect
 from array import array
+from contextlib import ExitStack
 from dataclasses import replace
 from unittest import mock
 
@@ -12,12 +13,14 @@ pytest.importorskip("sglang")
 
 import msgspec
 import torch
+from sglang.srt.managers import scheduler
 from sglang.srt.managers.embed_types import PositionalEmbeds
 from sglang.srt.managers.io_struct import SessionParams, TokenizedGenerateReqInput
 from sglang.srt.managers.kv_hints import KvHintAction, KvHintsEnvelope
 from sglang.srt.managers.req import Req
 from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle, InsertParams, MatchPrefixParams
 from sglang.srt.mem_cache.radix_cache import RadixKey
+from sglang.srt.runtime_context import get_context
 from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang_driver import (
     PAGE_COUNT,
@@ -137,7 +140,7 @@ def test_unsafe_request_neither_loads_nor_stores_nor_shares_local_pages(server, 
 )
 def test_request_that_could_affect_others_is_rejected(server, reason, fields):
     """The scheduler still adds an aborted request to a batch, and inserts its tokens into the tree."""
-    with configure_server(server):
+    with start_controller(server):
         request = create_request(**fields)
         assert create_request().to_finish is None
     assert request.to_finish.status_code == 400
@@ -150,7 +153,7 @@ def test_request_that_could_affect_others_is_rejected(server, reason, fields):
 def test_rejected_request_keeps_no_field_that_indexes_its_prompt(server, name):
     """SGLang has validated them against the caller's prompt, and the forward pass has only one token."""
     session = mock.Mock()
-    with configure_server(server):
+    with start_controller(server):
         request = create_request(tokens=TOKENS + array("q", [-1]), session=session, **{name: [5]})
     assert request.to_finish.status_code == 400
     assert (getattr(request, name), request.session) == (None, session)
@@ -158,11 +161,67 @@ def test_rejected_request_keeps_no_field_that_indexes_its_prompt(server, name):
 
 def test_fork_shares_the_local_pages_of_its_session(server):
     message_fields = {"session_params": SessionParams(id="session")}
-    with configure_server(server):
+    with start_controller(server):
         turn = create_request(message_fields=message_fields, session=mock.Mock())
         fork = create_request(message_fields=message_fields)
         salted_fork = create_request(message_fields=message_fields, cache_salt="salt")
     assert turn.extra_key == fork.extra_key != salted_fork.extra_key
+
+
+def assert_requests_are_unchanged():
+    assert create_request(input_embeds=[[0.0]]).input_embeds == [[0.0]]
+    assert create_request(token_type_ids=[1], extra_key="0" * 32).extra_key == "0" * 32
+
+
+def test_requests_are_unchanged_after_a_detach_and_after_a_refusal(server):
+    with start_controller(server):
+        assert create_request(input_embeds=[[0.0]]).to_finish
+    refused = replace(server, arguments={"enable_mis": True})
+    with pytest.raises(ValueError, match="enable_mis"), start_controller(refused):
+        pass
+    with configure_server(server):
+        assert_requests_are_unchanged()
+    with start_controller(replace(refused, settings=server.settings | {"serve_if_refused": True})):
+        assert_requests_are_unchanged()
+
+
+def test_after_a_weight_update_only_what_would_end_the_scheduler_is_rejected(server):
+    with start_controller(server):
+        get_context().override("scheduler.weight_version", weight_version="updated")
+        assert_requests_are_unchanged()
+        assert create_request(tokens=array("q", [-1])).to_finish.status_code == 400
+        assert create_request(cache_salt="\ud800").cache_salt is None
+
+
+class Scheduler:
+    """Has SGLang's handler of a detach request. It creates its tree, and so the back end, at its start."""
+
+    detach_hicache_storage_wrapped = scheduler.Scheduler.detach_hicache_storage_wrapped
+    enable_hierarchical_cache = enable_hicache_storage = True
+
+    def __init__(self, server, stack):
+        self.tree_cache = stack.enter_context(start_tree(server))
+
+    def is_fully_idle(self):
+        return True
+
+    def process_input_requests(self, requests):
+        return self.enable_hicache_storage, self.tree_cache.enable_storage
+
+
+@pytest.mark.parametrize("reason", ["refused_configuration", "untested_release"])
+def test_disabled_back_end_is_detached_before_the_first_request(server, monkeypatch, reason):
+    """With any back end attached, the second turn of a streaming session ends the server."""
+    if reason == "untested_release":
+        replace_version(monkeypatch, "sglang", "9.0.1")
+        monkeypatch.setattr(adapter, "KvfenceStorage", UntestedReleaseStorage)
+    settings = server.settings | {"serve_if_refused": True}
+    with ExitStack() as stack:
+        owner = Scheduler(replace(server, settings=settings, arguments={"enable_mis": True}), stack)
+        assert owner.process_input_requests([]) == (False, False)
+        assert get_metric("sglang", reason) == 1
+        assert owner.detach_hicache_storage_wrapped(None).success
+        assert get_metric("sglang", reason) == 0
 
 
 def test_untested_release_serves_without_the_cache(server, monkeypatch, caplog):

@@ -97,6 +97,15 @@ def test_hints_keep_the_hit_and_a_weight_update_ends_it(tmp_path, settings):
         wait_until(lambda: server.sum_metric(DISABLED_METRIC, "weights_changed") == 1)
 
 
+def test_refused_server_answers_the_turns_of_a_streaming_session(tmp_path, settings):
+    arguments = [*save_model("llama", tmp_path / "model"), "--enable-streaming-session"]
+    with start_servers(tmp_path, (arguments, settings | {"serve_if_refused": True})) as (server,):
+        reply = server.send_request("/open_session", {"capacity_of_str_len": 10000, "streaming": True})
+        for turn in range(3):
+            server.generate_answer(create_tokens(turn, 300), session_params={"id": reply.json()})
+        assert server.sum_metric(DISABLED_METRIC, "refused_configuration") == 1
+
+
 @pytest.mark.skipif(
     "KVFENCE_TEST_MODEL" not in os.environ, reason="KVFENCE_TEST_MODEL names no trained model"
 )

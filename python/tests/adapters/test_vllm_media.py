@@ -1,5 +1,6 @@
 """A caller's tensors must not reach an engine with kvfence, and its media must not affect other requests."""
 
+import copy
 import pickle
 import subprocess
 import sys
@@ -8,12 +9,16 @@ from types import SimpleNamespace
 
 import pytest
 import vllm_setup as setup
+from engine_releases import replace_version
 from test_vllm_guards import create_image, remove_encoder
 from vllm_setup import BLOCK_TOKENS, DIRECT, PAGE_TOKENS, ROUTES
 from vllm_simulation import Engine, create_prompt
 
 # isort: split
 from vllm.entrypoints.scale_out.token_in_token_out import serving
+from vllm.v1.executor.abstract import Executor
+
+from kvfence.adapters.vllm import start_checks
 
 PROMPT = create_prompt(1, 2 * BLOCK_TOKENS + 1)
 
@@ -88,9 +93,36 @@ def test_embedding_inputs_are_refused(create_config, name):
 
 
 def test_preprocessed_features_are_rejected(create_config):
-    create_config()
+    Executor.get_class(create_config())
     with pytest.raises(ValueError, match="accepts no preprocessed"):
         serving.mm_kwargs_from_features(None)
+
+
+@pytest.mark.parametrize(
+    "cause",
+    [
+        "untested release",
+        "refused setting",
+        pytest.param(
+            "refused layers",
+            marks=pytest.mark.xfail(
+                strict=True, raises=ValueError, reason="only the engine core learns of this refusal"
+            ),
+        ),
+    ],
+)
+def test_engine_without_the_cache_accepts_preprocessed_features(create_config, monkeypatch, cause):
+    monkeypatch.setattr(start_checks, "_cache_uses", set(), raising=False)
+    if cause == "untested release":
+        replace_version(monkeypatch, "vllm", "9.0.1")
+    config = create_config()
+    config.kv_transfer_config.kv_connector_extra_config["serve_if_refused"] = True
+    config.cache_config.kv_sharing_fast_prefill = cause == "refused setting"
+    Executor.get_class(config)
+    if cause == "refused layers":
+        start_checks._record_refusal(copy.deepcopy(config))
+    features = SimpleNamespace(kwargs_data=None, kwargs_refs=None, mm_metadata=None, mm_hashes={})
+    assert serving.mm_kwargs_from_features(features) == {}
 
 
 @pytest.mark.parametrize("route", ROUTES)

@@ -83,6 +83,9 @@ _MESSAGE_DEFAULTS = {
     for each in msgspec.structs.fields(TokenizedGenerateReqInput)
 }
 
+attached_backends: set[Any] = set()
+"""The `KvfenceStorage` objects that are not closed. Without one, SGLang's requests are left unchanged."""
+
 
 def install_request_guard() -> None:
     """Wrap the constructor of SGLang's requests, and the two methods by which its tree reaches a back end."""
@@ -93,20 +96,27 @@ def install_request_guard() -> None:
 
     @functools.wraps(initialize)
     def initialize_request(*arguments: Any, **keywords: Any) -> None:
+        if not attached_backends:
+            initialize(*arguments, **keywords)
+            return
+        # A back end that has turned itself off is still attached, so SGLang still hashes the tokens and keys.
+        is_cached = any(each.may_use_cache() for each in attached_backends)
         fields = dict(_SIGNATURE.bind(*arguments, **keywords).arguments)
         request, extra_key = fields.pop("self"), fields.get("extra_key")
-        rejection = _find_rejection(fields)
+        rejection = _find_rejection(fields, is_cached=is_cached)
         if rejection:
             # SGLang runs a forward pass for an aborted request too. It has one token, so a field with
             # prompt positions, such as `token_indices_to_pool`, would index past its end.
             fields = {name: fields[name] for name in fields.keys() & {*SAFE_REQUEST_FIELDS, "session"}}
             fields |= {"origin_input_ids": array("q", [0]), "origin_input_ids_unpadded": None}
-        if reason := rejection or _find_bypass_reason(request, fields):
+        if reason := rejection or (
+            _find_bypass_reason(request, fields) if is_cached else _find_unsafe_key(fields)
+        ):
             status.record_bypass(reason)
             # The turns and forks of a session have different reasons, and must share their pages.
             digest = compute_digest(ascii((extra_key, fields.get("cache_salt"))))
             fields |= {"extra_key": f"{_BYPASS_MARKER}{digest}|", "cache_salt": None}
-        elif fields.get("lora_id") is None and _AMBIGUOUS_END_PATTERN.search(extra_key or ""):
+        elif is_cached and fields.get("lora_id") is None and _AMBIGUOUS_END_PATTERN.search(extra_key or ""):
             fields["extra_key"] += "|"
         initialize(request, **fields)
         request.kvfence_arrival_time = time.monotonic()
@@ -134,10 +144,10 @@ def _is_marked(extra_key: str | None) -> bool:
     return _BYPASS_MARKER in (extra_key or "")
 
 
-def _find_rejection(arguments: Mapping[str, Any]) -> str | None:
+def _find_rejection(arguments: Mapping[str, Any], *, is_cached: bool) -> str | None:
     """Return the name of a field that could change the state of other requests, or stop the scheduler."""
     for name in _EMBEDDING_FIELDS:
-        if arguments.get(name) is not None:
+        if is_cached and arguments.get(name) is not None:
             return name
     token_ids = np.asarray(arguments["origin_input_ids"] or [0])
     return "input_ids" if token_ids.min() < 0 or token_ids.max() > _MAX_TOKEN_ID else None
@@ -167,6 +177,10 @@ def _find_bypass_reason(request: Any, arguments: Mapping[str, Any]) -> str | Non
     if lora_id is not None and has_quantizer():
         # The bound on the model's values does not cover an adapter's weights.
         return HIDDEN_OVERFLOW
+    return _find_unsafe_key(arguments)
+
+
+def _find_unsafe_key(arguments: Mapping[str, Any]) -> str | None:
     return next((name for name in ("extra_key", "cache_salt") if not _is_key_safe(arguments.get(name))), None)
 
 

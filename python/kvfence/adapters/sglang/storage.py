@@ -35,11 +35,12 @@ from kvfence.adapters.sglang.disabled_storage import DisabledStorage
 from kvfence.adapters.sglang.overflow import may_hide_overflow
 from kvfence.adapters.sglang.pools import HostPool, is_always_sharded
 from kvfence.adapters.sglang.prefix_times import PrefixTimes, install_insertion_hooks
-from kvfence.adapters.sglang.requests import install_request_guard
+from kvfence.adapters.sglang.requests import attached_backends, install_request_guard
 from kvfence.adapters.sglang.server import check_server, describe_server, list_settings
 from kvfence.adapters.sglang.weights import (
     compute_server_weights_digest,
     count_weight_updates,
+    has_other_replica_updated,
     share_weight_updates,
 )
 from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
@@ -52,6 +53,7 @@ _logger = logging.getLogger(__name__)
 _SGLANG_SETTING_NAMES = ("backend_name", "module_path", "class_name", "interface_v1", "file_storage_path")
 _HIT_STATUSES = frozenset({"hit"})
 _KV_POOL_NAME = "kv"
+_UNSUPPORTED_POOL = "unsupported_pool"
 
 install_request_guard()
 install_insertion_hooks()
@@ -95,6 +97,17 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         self.prefix_times = PrefixTimes()
         # With --enable-metrics, it writes to the directory from which the HTTP server reads all processes.
         self._collector = ClientCollector(self._client, {"client": f"rank-{config.pp_rank}-{config.tp_rank}"})
+        attached_backends.add(self)
+
+    def may_use_cache(self) -> bool:
+        """Return whether requests need the guard. All ranks of a batch give the same answer in a step."""
+        # Pipeline stages can have different pools.
+        reasons = {
+            UNVERIFIED_WEIGHTS,
+            HIDDEN_OVERFLOW,
+            *([_UNSUPPORTED_POOL] if self._config.pp_size == 1 else []),
+        }
+        return not self._has_changed_weights() and reasons.isdisjoint(self._status.disabled_reasons)
 
     def register_mem_pool_host(self, pool: Any) -> None:
         """Register the pool of the full-attention layers, which SGLang passes first."""
@@ -116,7 +129,7 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
             self._pools[name] = HostPool(name, host_pool, create_identity, fields, self._device_dtype)
         except ValueError as error:
             # A running server reports the refusal of a second pool, but keeps the back end attached.
-            self._status.record_disabled("unsupported_pool")
+            self._status.record_disabled(_UNSUPPORTED_POOL)
             if not get_flag(config.extra_config, SERVE_SETTING):
                 raise
             _logger.error("kvfence is disabled, and the engine serves without it: %s", error)
@@ -194,6 +207,7 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
 
     def close(self) -> None:
         """Cancel all transfers and close the connections."""
+        attached_backends.discard(self)
         self._client.close()
         self._status.close()
 
@@ -261,10 +275,12 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
             )
         self._status.record_bypass(OUTDATED_STATUS)
 
+    def _has_changed_weights(self) -> bool:
+        return count_weight_updates() != self._weight_update_count
+
     def _is_enabled(self) -> bool:
-        if count_weight_updates() != self._weight_update_count and self._status.record_disabled(
-            WEIGHTS_CHANGED
-        ):
+        has_changed = self._has_changed_weights() or has_other_replica_updated()
+        if has_changed and self._status.record_disabled(WEIGHTS_CHANGED):
             _logger.error(
                 "the weights of model_version %r changed; kvfence is disabled until the back end is "
                 "detached, the cache is flushed and the back end is attached again",

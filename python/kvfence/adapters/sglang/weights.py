@@ -47,16 +47,21 @@ observe_method(WeightChecker, "_reset_tensors", _updates.record_call)
 
 
 def share_weight_updates() -> None:
-    """Count the updates of other attention replicas too, if each receives its own control requests."""
+    """Exchange updates with the other attention replicas, if each receives its own control requests."""
     is_local = runtime_context.is_control_broadcast_local()
     _updates.flag = UpdateFlag(parallel_state.get_world_group()) if is_local else None
 
 
 def count_weight_updates() -> int:
-    """Return a number that increases before any forward pass with other weights, on any rank."""
+    """Return a number that increases before any write to this rank's weights."""
     overrides = runtime_context.get_context().overrides_log()
     override_count = sum("model_path" in fields or "weight_version" in fields for _, fields in overrides)
-    return _updates.call_count + override_count + bool(_updates.flag and _updates.flag.read())
+    return _updates.call_count + override_count
+
+
+def has_other_replica_updated() -> bool:
+    """Return whether a forward pass may have used the new weights of another attention replica."""
+    return bool(_updates.flag and _updates.flag.read())
 
 
 def compute_server_weights_digest() -> str:

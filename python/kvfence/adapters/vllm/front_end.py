@@ -17,10 +17,10 @@ import sys
 import traceback
 from typing import Any
 
-from kvfence.adapters.common import find_caller_variable
+from kvfence.adapters.common import find_caller_variable, observe_method
 from kvfence.adapters.vllm.load_record import start_load_record
 from kvfence.adapters.vllm.siblings import CONNECTOR_NAMES, iterate_connectors
-from kvfence.adapters.vllm.start_checks import install_start_checks
+from kvfence.adapters.vllm.start_checks import install_start_checks, may_use_cache
 from kvfence.adapters.vllm.window_layers import keep_window_pages
 
 # vLLM configures handlers only for loggers below its own.
@@ -137,9 +137,12 @@ def _reject_media_features() -> None:
     """`/inference/v1/generate` decodes the `features` of a request into the encoder's input."""
 
     def reject_features(*arguments: Any, **keywords: Any) -> None:
-        raise ValueError("an engine with kvfence accepts no preprocessed `features`: send the media itself")
+        if may_use_cache():
+            raise ValueError(
+                "an engine with kvfence accepts no preprocessed `features`: send the media itself"
+            )
 
     # `serving` imports the function by name.
     modules = [importlib.import_module(f"{_TOKENS_PACKAGE}.mm_features")]
     for module in filter(None, [*modules, sys.modules.get(f"{_TOKENS_PACKAGE}.serving")]):
-        vars(module)["mm_kwargs_from_features"] = reject_features
+        observe_method(module, "mm_kwargs_from_features", reject_features)

@@ -19,6 +19,13 @@ from kvfence.adapters.vllm.siblings import CONNECTOR_NAMES, iterate_connectors
 
 # vLLM configures handlers only for loggers below its own.
 _logger = logging.getLogger("vllm.kvfence")
+# For each engine whose settings this process has checked: whether it has a connector that is not disabled.
+_cache_uses: set[bool] = set()
+
+
+def may_use_cache() -> bool:
+    """Return `False` if each engine of this front end is known to run without the cache."""
+    return _cache_uses != {False}
 
 
 def install_start_checks() -> None:
@@ -33,6 +40,10 @@ def install_start_checks() -> None:
         if is_complete and _check_engine(vllm_config, []) and vllm_config.model_config.is_hybrid:
             # vLLM has turned it off for the refused connector, but Mamba layers require it.
             vllm_config.scheduler_config.disable_hybrid_kv_cache_manager = False
+        if is_complete:
+            _cache_uses.add(
+                any(_find_coverage(vllm_config, each) for each in _iterate_own_connectors(vllm_config))
+            )
         return get_class(vllm_config, *arguments, **keywords)
 
     @functools.wraps(initialize)
@@ -51,13 +62,8 @@ def install_start_checks() -> None:
 
 def _check_engine(config: Any, kv_cache_configs: Sequence[Any]) -> bool:
     """Return whether this call has disabled the connector. Raise if a refusal must stop the engine."""
-    from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
-
     for fields in _iterate_own_connectors(config):
-        transfer = copy.copy(config.kv_transfer_config)
-        vars(transfer).update(fields)
-        # A disabled connector has no rules.
-        if coverage := getattr(KVConnectorFactory.get_connector_class(transfer), "coverage", None):
+        if coverage := _find_coverage(config, fields):
             settings = fields.get("kv_connector_extra_config", {})
             siblings = [
                 each for each in iterate_connectors(vars(config.kv_transfer_config)) if each is not fields
@@ -69,6 +75,15 @@ def _check_engine(config: Any, kv_cache_configs: Sequence[Any]) -> bool:
                 _record_refusal(config)
                 return True
     return False
+
+
+def _find_coverage(config: Any, fields: Any) -> Any:
+    """Return the rules of the connector with `fields`. A disabled connector has none."""
+    from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+
+    transfer = copy.copy(config.kv_transfer_config)
+    vars(transfer).update(fields)
+    return getattr(KVConnectorFactory.get_connector_class(transfer), "coverage", None)
 
 
 def _record_refusal(config: Any) -> None:

@@ -10,6 +10,7 @@ import importlib
 import importlib.metadata
 from typing import Any
 
+from kvfence.adapters.vllm.options import REFUSED_KEY
 from kvfence.adapters.vllm.siblings import iterate_connectors
 
 _PLANNING_MODULE = "vllm.v1.core.kv_cache_planning"
@@ -38,7 +39,9 @@ def keep_window_pages() -> None:
 def _has_direct_connector(config: Any) -> bool:
     transfer = config.kv_transfer_config
     return transfer is not None and any(
-        each.get("kv_connector") == "KvfenceConnector" for each in iterate_connectors(vars(transfer))
+        each.get("kv_connector") == "KvfenceConnector"
+        and REFUSED_KEY not in each.get("kv_connector_extra_config", {})
+        for each in iterate_connectors(vars(transfer))
     )
 
 
