@@ -5,15 +5,15 @@ A storage back end has no hook after a forward pass, so whatever the bound does 
 
 import logging
 
-import torch
 from sglang.srt import runtime_context
 from sglang.srt.configs.hybrid_arch import mambaish_config
 from sglang.srt.configs.mamba_utils import mamba2_state_dtype
-from sglang.srt.distributed import communication_op, parallel_state
+from sglang.srt.distributed import parallel_state
 
 from kvfence.adapters.common import find_caller_variable
 from kvfence.adapters.overflow_bound import is_overflow_excluded
 from kvfence.adapters.quantization import may_hide_nan
+from kvfence.adapters.sglang.ranks import gather_from_ranks
 from kvfence.adapters.sglang.server import has_indexer, may_have_fp8_kv, quantizes_messages
 
 _logger = logging.getLogger(__name__)
@@ -36,18 +36,12 @@ def may_hide_overflow() -> bool:
     state_dtypes = [runner.kv_cache_dtype]
     if mambaish_config(config) is not None:
         state_dtypes += vars(mamba2_state_dtype(config.hf_config)).values()
-    group = parallel_state.get_world_group()
     is_bounded = is_overflow_excluded(
         runner.model,
         config.hf_text_config.to_dict(),
         _logger,
-        rank_count=group.world_size,
+        rank_count=parallel_state.get_world_group().world_size,
         state_dtypes=state_dtypes,
         divides_by_global_scale=True,
     )
-    if not scheduler.is_initializing:
-        return not all(communication_op.control_request_all_gather_object(is_bounded))
-    results = [is_bounded] * group.world_size
-    if group.world_size > 1:
-        torch.distributed.all_gather_object(results, is_bounded, group=group.cpu_group)
-    return not all(results)
+    return not all(gather_from_ranks(is_bounded))

@@ -14,7 +14,7 @@ from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from kvfence.adapters.allowlist import Refusals, list_plugins
 from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest, hash_settings
-from kvfence.adapters.processor import describe_precision, describe_processor, list_kernel_packages
+from kvfence.adapters.processor import describe_processor, list_kernel_packages
 from kvfence.adapters.quantization import refuse_hidden_overflow
 from kvfence.adapters.sglang.releases import RELEASES
 from kvfence.adapters.sglang.variables import read_identity_variables
@@ -210,7 +210,6 @@ def list_settings() -> dict[str, dict[str, str]]:
 def describe_server(config: Any) -> dict[str, str]:
     """Return the identity fields that all host pools of this rank share, apart from the weights."""
     model = runtime_context.process_model_config()
-    device = get_argument("device") or "cpu"
     arguments, variables = _read_identity_arguments(), read_identity_variables()
     _logger.info("kvfence shares blocks only with servers that have the same values of %s", list(variables))
     return {
@@ -226,8 +225,7 @@ def describe_server(config: Any) -> dict[str, str]:
             model.context_len,
             model.is_multimodal,
         ),
-        "processor": describe_processor(device),
-        "precision": describe_precision(device),
+        "processor": describe_processor(get_argument("device") or "cpu"),
         "arguments": compute_digest(arguments),
         "environment": compute_digest(variables),
         "pipeline_parallel_rank": f"{config.pp_rank}/{config.pp_size}",

@@ -22,11 +22,13 @@ from kvfence.adapters.allowlist import SERVE_SETTING, RefusalError, handle_refus
 from kvfence.adapters.common import (
     NON_FINITE_STATUS,
     STORED_STATUSES,
+    compute_digest,
     describe_extras,
     find_caller_variable,
     get_flag,
 )
 from kvfence.adapters.held_files import UnverifiedWeightsError
+from kvfence.adapters.processor import describe_precision
 from kvfence.adapters.quantization import HIDDEN_OVERFLOW
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.sglang.chains import Chain, ChainIndex, create_chain
@@ -35,8 +37,9 @@ from kvfence.adapters.sglang.disabled_storage import DisabledStorage
 from kvfence.adapters.sglang.overflow import may_hide_overflow
 from kvfence.adapters.sglang.pools import HostPool, is_always_sharded
 from kvfence.adapters.sglang.prefix_times import PrefixTimes, install_insertion_hooks
+from kvfence.adapters.sglang.ranks import gather_from_ranks
 from kvfence.adapters.sglang.requests import attached_backends, install_request_guard
-from kvfence.adapters.sglang.server import check_server, describe_server, list_settings
+from kvfence.adapters.sglang.server import check_server, describe_server, get_argument, list_settings
 from kvfence.adapters.sglang.weights import (
     compute_server_weights_digest,
     count_weight_updates,
@@ -85,6 +88,9 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         self._config = config
         self._status = ExportedStatus("sglang")
         self._fields = describe_server(config) | {"weights": self._hash_weights()}
+        # CPU ranks can differ in their thread counts, and all read the pages that one of them replicates.
+        precisions = gather_from_ranks(describe_precision(get_argument("device") or "cpu"))
+        self._fields["precision"] = compute_digest(precisions)
         share_weight_updates()
         self._weight_update_count = count_weight_updates()
         if may_hide_overflow():
