@@ -82,3 +82,71 @@ fn complete_restores_use_most_of_a_link_that_one_or_two_hosts_overload() {
         "known issue: the node refuses nothing, and complete restores use {goodputs:.2?} of its link"
     );
 }
+
+/// Returns a world with one node whose link carries 125 MB/s, and a group of idle clients that each have their own host.
+fn start_idle_clients(client_count: usize, workload: Workload) -> (Cluster, usize) {
+    let settings = Settings { client_count: 0, node_link: Link::from_gigabits(1.0), ..Settings::new(1) };
+    let mut cluster = Cluster::start(0, settings);
+    let group =
+        cluster.world.add_clients(client_count, Workload { compute_time_per_block: HOUR, ..workload });
+    cluster.world.set_load_factor(group, 0.0);
+    cluster.world.run_for(SECOND);
+    (cluster, group)
+}
+
+/// 32 hosts each restore 4 MiB at once, which takes the link 1.1 s. Returns the incomplete restores of four such bursts.
+fn count_failures_in_bursts(timeout: Duration) -> usize {
+    let workload = Workload { prompt_count: 1, prompt_blocks: (2, 2), timeout, ..Workload::PEAK };
+    let (mut cluster, group) = start_idle_clients(32, workload);
+    let world = &mut cluster.world;
+    let keys = world.list_prompts(group).remove(0);
+    assert_eq!(world.run_call(group, Operation::Store, keys.clone()).successful_blocks, 2);
+    for _ in 0..4 {
+        world.start_call_on_each_client(group, Operation::Restore, &vec![keys.clone(); 32]);
+        world.run_for(3 * SECOND);
+    }
+    let restores = Vec::from_iter(world.get_records(group).iter().filter(|record| !record.is_store));
+    assert_eq!(restores.len(), 4 * 32);
+    restores.iter().filter(|record| record.successful_blocks < 2 || record.latency > 2 * SECOND).count()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn burst_that_fits_its_timeout_is_not_refused() {
+    assert_eq!(count_failures_in_bursts(8 * SECOND), 0);
+    let failure_count = count_failures_in_bursts(2 * SECOND);
+    assert!(failure_count == 0, "known issue: {failure_count} restores are refused for their wait alone");
+}
+
+/// 12 hosts ask for three times the link's rate. Returns the share of the restores that wait for their deadline.
+fn measure_deadline_share(tenant_count: usize) -> f64 {
+    let names = (0..tenant_count).map(|index| (&*format!("tenant-{index}").leak(), "v1"));
+    let workload = Workload {
+        namespaces: Vec::from_iter(names).leak(),
+        prompt_count: 1,
+        prompt_blocks: (1, 1),
+        tail_blocks: (0, 0),
+        block_bytes: 8 << 20,
+        call_interval: Duration::from_secs_f64(12.0 * (8 << 20) as f64 / 125e6),
+        ..Workload::PEAK
+    };
+    let (mut cluster, group) = start_idle_clients(12, workload);
+    let world = &mut cluster.world;
+    world.prefill_prompts(group);
+    world.set_load_factor(group, 3.0);
+    let start_time = world.get_time() + WARMUP_TIME;
+    world.run_for(WARMUP_TIME + 2 * MEASURED_TIME);
+    let records = world.get_records(group).iter().filter(|record| record.started_at >= start_time);
+    assert!(records.clone().all(|record| record.miss_reason != Some(Reason::NotFound)));
+    let deadline_count =
+        records.clone().filter(|record| record.miss_reason == Some(Reason::Deadline)).count();
+    deadline_count as f64 / records.count() as f64
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn overload_from_many_tenants_is_refused_like_that_from_one() {
+    let [control, share] = [1, 150].map(measure_deadline_share);
+    assert!(control <= 0.1, "one tenant: {control:.2}");
+    assert!(share <= 0.1, "known issue: {share:.2} of the restores are admitted and then cut");
+}
