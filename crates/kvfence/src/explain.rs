@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use kvfence_client::admin::fetch_ring;
 use kvfence_client::{
-    BlockOutcome, CallOptions, Client, ClusterOptions, Identity, KeyChain, Reason, Ring, Status,
+    BlockOutcome, CallOptions, Client, ClusterOptions, Identity, KeyChain, LookupMode, Reason, Ring, Status,
 };
 use kvfence_core::location::{Placement, list_block_candidates, list_targets};
 use kvfence_core::rendezvous::Ranking;
@@ -130,7 +130,7 @@ pub async fn explain_prompt(options: ExplainOptions) -> Result<()> {
         Ranking::new(&ring).find_owners(&keys).context("the ring has no member that takes blocks")?;
     let client = Client::new(config)?;
     let call_options = CallOptions { timeout: options.timeout, allow_holes: true };
-    let (outcome, ()) = client.submit_lookup(&keys, call_options).await;
+    let (outcome, ()) = client.submit_lookup_as(&keys, call_options, LookupMode::Recheck).await;
 
     let blocks = outcome.blocks.iter().zip(locate_blocks(&ring, &keys)).enumerate().map(
         |(index, (block, location))| {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use kvfence_core::credential::{Claims, Rights, TokenId};
@@ -14,6 +15,7 @@ use crate::evidence::{GROWTH_FACTORS, RemovalCause};
 use crate::io::node::Node;
 use crate::state::retention::ImportHistory;
 use crate::state::schedule::Load;
+use crate::state::store::Usage;
 use crate::status::{
     Counters, DiskStatus, DriveStatus, LinkStatus, MAX_LISTED_TENANTS, MembershipStatus, MemoryStatus,
     MoveStatus, NodeStatus, RemovalStatus, TenantStatus,
@@ -132,28 +134,30 @@ fn collect_disk(imports: ImportHistory, disk: &DiskState) -> DiskStatus {
 fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus> {
     let Some(store) = node.state().get_store() else { return Vec::new() };
     let queued_bytes = BTreeMap::from_iter(load.tenant_queued_bytes);
-    let (mut usages, disk) = (BTreeMap::from_iter(store.list_tenants()), node.state().store_context().disk());
+    let (mut usages, disk) = (store.list_tenants(), node.state().store_context().disk());
     let disk_usages = BTreeMap::from_iter(disk.map(|disk| disk.lock().list_tenants()).unwrap_or_default());
-    disk_usages.keys().for_each(|name| _ = usages.entry(name.clone()).or_default());
-    let tenants =
-        usages.into_iter().filter(|(name, _)| claims.permits(name, Rights::Read)).map(|(name, usage)| {
-            TenantStatus {
-                name: name.to_string(),
-                block_count: usage.block_count as u64,
-                used_bytes: (usage.committed_bytes + usage.reserved_bytes - usage.deferred_bytes) as u64,
-                quota_bytes: node.state().store_context().get_quota(&name),
-                disk_bytes: disk.map(|_| disk_usages.get(&name).map_or(0, |usage| usage.record_bytes)),
-                disk_quota_bytes: node.state().store_context().get_disk_quota(&name),
-                disk_restriction: disk.map(|disk| disk.lock().get_admission_mode(&name) as u64),
-                max_age_seconds: node.state().store_context().get_max_age(&name).map(|age| age.as_secs_f64()),
-                sent_bytes: store.get_sent_bytes(&name),
-                queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
-            }
-        });
-    let mut tenants: Vec<_> = tenants.collect();
-    tenants.sort_by_key(|tenant| Reverse((tenant.used_bytes, tenant.disk_bytes)));
-    tenants.truncate(MAX_LISTED_TENANTS);
-    tenants
+    let is_only_on_disk = |name: &&Arc<str>| usages.binary_search_by_key(name, |(name, _)| name).is_err();
+    let disk_names = Vec::from_iter(disk_usages.keys().filter(is_only_on_disk).cloned());
+    usages.extend(disk_names.into_iter().map(|name| (name, Usage::default())));
+    usages.retain(|(name, _)| claims.permits(name, Rights::Read));
+    let count_used_bytes =
+        |usage: &Usage| (usage.committed_bytes + usage.reserved_bytes - usage.deferred_bytes) as u64;
+    let count_disk_bytes = |name: &str| disk_usages.get(name).map_or(0, |usage| usage.record_bytes);
+    // Each row takes several locks, so only the listed tenants get one.
+    usages.sort_by_cached_key(|(name, usage)| Reverse((count_used_bytes(usage), count_disk_bytes(name))));
+    let tenants = usages.into_iter().take(MAX_LISTED_TENANTS).map(|(name, usage)| TenantStatus {
+        name: name.to_string(),
+        block_count: usage.block_count as u64,
+        used_bytes: count_used_bytes(&usage),
+        quota_bytes: node.state().store_context().get_quota(&name),
+        disk_bytes: disk.map(|_| count_disk_bytes(&name)),
+        disk_quota_bytes: node.state().store_context().get_disk_quota(&name),
+        disk_restriction: disk.map(|disk| disk.lock().get_admission_mode(&name) as u64),
+        max_age_seconds: node.state().store_context().get_max_age(&name).map(|age| age.as_secs_f64()),
+        sent_bytes: store.get_sent_bytes(&name),
+        queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
+    });
+    tenants.collect()
 }
 
 /// Lists the tenants that have lost the most blocks.

@@ -167,3 +167,19 @@ fn identity_counts_a_lookup_and_its_restore_once() {
         hit_rates.iter().all(|hit_rate| hit_rate.as_f64().is_some_and(|rate| (rate - 0.5).abs() < 0.02))
     });
 }
+
+#[test]
+fn explain_is_no_traffic_of_its_tenant() {
+    let (cluster, directory) = (start_cluster(1), tempfile::tempdir().unwrap());
+    let tokens_file = write_file(directory.path(), "tokens", &"1 ".repeat(1024));
+    let seed = &cluster.get_seeds()[0];
+    expect_success(&mut create_command(&format!(
+        "explain --timeout 60s --seeds {seed} --tokens {tokens_file} --tenant acme --model-version v1 --layout guessed"
+    )));
+    let client = create_client(ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new([seed]) });
+    for _ in 0..4 {
+        serve_prompts(&client, create_identity("acme"), 0..20);
+    }
+    let diagnosis = wait_for_cause(&mut create_diagnosis(&cluster, "acme"), "healthy");
+    assert_eq!(diagnosis["identities"].as_array().unwrap().len(), 1, "{diagnosis}");
+}

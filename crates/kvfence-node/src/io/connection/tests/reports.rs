@@ -80,3 +80,17 @@ async fn sent_bytes_are_counted_for_a_large_tenant_after_many_small_ones() {
     let tenants = NodeStatus::collect(&node.node, &Claims::UNRESTRICTED).tenants;
     assert_eq!((tenants[0].name.as_str(), tenants[0].sent_bytes), ("acme", 20_000));
 }
+
+#[tokio::test]
+async fn status_builds_no_row_for_an_unlisted_tenant() {
+    const TENANT_COUNT: u64 = 4000;
+    let node = TestNode::start(64 * MIB).await;
+    let mut client = node.connect().await;
+    for index in 0..TENANT_COUNT {
+        client.put(&create_namespace(&format!("tenant-{index}"), 1), 1).await;
+    }
+    let allocations = allocation_counter::measure(|| {
+        assert_eq!(NodeStatus::collect(&node.node, &Claims::UNRESTRICTED).memory.block_count, TENANT_COUNT);
+    });
+    assert!(allocations.count_total < TENANT_COUNT / 2, "{allocations:?}");
+}
