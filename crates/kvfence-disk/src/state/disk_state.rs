@@ -34,6 +34,8 @@ pub struct Probe {
     pub drive_index: usize,
     /// Whether that drive is healthy. Otherwise the block cannot be read now, but its age still counts.
     pub is_readable: bool,
+    /// Whether the write has ended. Otherwise the block has left memory during it, and may still be lost.
+    pub is_written: bool,
 }
 
 /// The index and the queues of all drives. The [module](super) describes the order of calls.
@@ -76,11 +78,12 @@ impl DiskState {
         })
     }
 
-    /// Returns the block's record, unless it is unwritten, purged or expired. This is not a use.
+    /// Returns the block's record, unless it is purged, expired, or unwritten and in memory. This is not a use.
     pub fn probe(&self, name: BlockName, limits: TenantLimits) -> Option<Probe> {
         let entry = self.index.get(self.find_record(name, limits)?);
-        let drive_index = entry.drive_index.into();
-        Some(Probe { info: entry.info, drive_index, is_readable: self.drives[drive_index].is_healthy() })
+        let drive_index = usize::from(entry.drive_index);
+        let (is_readable, is_written) = (self.drives[drive_index].is_healthy(), entry.stage == Stage::Stored);
+        Some(Probe { info: entry.info, drive_index, is_readable, is_written })
     }
 
     /// Records that a restore or a put named the block, wherever it is and also if it is absent. Reclamation keeps
@@ -203,7 +206,7 @@ impl DiskState {
     pub(super) fn find_record(&self, name: BlockName, limits: TenantLimits) -> Option<u32> {
         self.index.find(name).filter(|&slot| {
             let entry = self.index.get(slot);
-            entry.stage == Stage::Stored && !limits.is_expired(entry.info.age_origin)
+            (entry.stage == Stage::Stored || entry.is_evicted) && !limits.is_expired(entry.info.age_origin)
         })
     }
 

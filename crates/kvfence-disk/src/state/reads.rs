@@ -7,7 +7,7 @@ use kvfence_core::time::Timestamp;
 
 use super::disk_state::DiskState;
 use super::health::Call;
-use super::index::{Direction, EntryId};
+use super::index::{Direction, EntryId, Stage};
 use super::log::SegmentPin;
 use super::read_queue::WaiterId;
 use super::secrets::RecordSecret;
@@ -25,7 +25,9 @@ pub enum ReadFailure {
     NotFound,
     #[error("the drive is not healthy, reported an error, or returned bytes that do not verify")]
     DriveFailed,
-    #[error("too many requests wait for the drive, or no memory is free for the block")]
+    #[error(
+        "too many requests wait for the drive, the record is being written, or no memory is free for the block"
+    )]
     Overloaded,
 }
 
@@ -99,7 +101,7 @@ impl DiskState {
         if !drive.is_healthy() {
             return Err(ReadFailure::DriveFailed);
         }
-        if drive.reads.is_full() {
+        if drive.reads.is_full() || self.index.get(slot).stage != Stage::Stored {
             return Err(ReadFailure::Overloaded);
         }
         let (id, record_bytes) = (self.index.get_id(slot), self.index.count_record_bytes(slot));

@@ -117,7 +117,7 @@ impl Fixture {
     }
 
     fn has_record(&self, block: &Block) -> bool {
-        self.state.probe(block.name(), NO_LIMITS).is_some()
+        self.state.probe(block.name(), NO_LIMITS).is_some_and(|probe| probe.is_written)
     }
 
     fn list_records(&self, tenant: &str, numbers: std::ops::Range<u64>) -> Vec<u64> {

@@ -97,7 +97,7 @@ impl Fixture {
     }
 
     pub fn has_record(&self, block: &Block) -> bool {
-        self.tier.lock().probe(block.name(), Default::default()).is_some()
+        self.tier.lock().probe(block.name(), Default::default()).is_some_and(|probe| probe.is_written)
     }
 
     /// Leaves the block only on the drive.

@@ -183,3 +183,19 @@ fn consecutive_errors_disable_a_drive_until_a_retry_succeeds() {
     }
     assert_eq!([Ok(()), error].map(|outcome| run_read(&mut fixture, outcome)), [DriveHealth::Healthy; 2]);
 }
+
+#[test]
+fn a_block_that_leaves_memory_during_its_write_is_overloaded_until_that_ends() {
+    for (outcome, expected) in
+        [(WriteOutcome::Written, Ok(())), (WriteOutcome::Failed, Err(ReadFailure::NotFound))]
+    {
+        let (mut fixture, block) = (Fixture::new(create_config(8, 8)), Block::new("a", 0));
+        fixture.offer(&block);
+        let job = fixture.start_write(0).unwrap();
+        fixture.state.cancel_write(block.name());
+        assert!(fixture.state.probe(block.name(), NO_LIMITS).is_some_and(|probe| !probe.is_written));
+        assert_eq!(fixture.request_read(&block, 0), Err(ReadFailure::Overloaded));
+        fixture.finish_write(job, outcome);
+        assert_eq!(fixture.request_read(&block, 0).map(drop), expected);
+    }
+}

@@ -71,7 +71,11 @@ impl State {
     /// Whether a get could return the block, from memory or from a healthy drive.
     pub(super) fn has_copy(&self, name: &BlockName, now: Timestamp) -> bool {
         self.find_block(name, now).is_some()
-            || self.index.disk().and_then(|disk| disk.probe(name, now)).is_some_and(|probe| probe.is_readable)
+            || self
+                .index
+                .disk()
+                .and_then(|disk| disk.probe(name, now))
+                .is_some_and(|probe| probe.is_readable && probe.is_written)
     }
 
     /// Like [`BlockStore::probe`], for a block that memory lacks. A lookup promises a hit, so it ignores a drive that is not

@@ -33,7 +33,7 @@ impl DiskLink {
         self.state.lock()
     }
 
-    /// Returns the block's written and unexpired record.
+    /// See [`DiskState::probe`].
     pub(super) fn probe(&self, name: &BlockName, now: Timestamp) -> Option<Probe> {
         self.lock().probe(name.to_disk_name(), TenantLimits::new(name.max_age, None, now))
     }

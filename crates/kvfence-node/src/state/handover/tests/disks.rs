@@ -196,3 +196,13 @@ fn sender_without_the_capability_gets_only_the_decisions_that_it_knows() {
     assert!(end == DrainEnd::Complete && lost_count > 0, "{end:?} with {lost_count} lost blocks");
     assert_eq!(lost_count, cluster.count_absent_blocks(BLOCK_COUNT));
 }
+
+#[test]
+fn drain_waits_for_its_own_write_of_a_block_that_has_left_memory() {
+    let mut cluster = Cluster::with_disks(2, create_disk_config(1, BLOCK_COUNT), 0);
+    let index = cluster.find_first_target(0);
+    cluster.stall_drives(index, 3 * SECOND);
+    cluster.write_block(0);
+    cluster.nodes[index].store.evict_block(&cluster.namespace, &create_key(0));
+    assert_eq!((cluster.drain_node(index), cluster.count_absent_blocks(1)), ((DrainEnd::Complete, 0), 0));
+}

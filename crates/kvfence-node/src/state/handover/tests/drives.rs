@@ -86,7 +86,8 @@ impl TestDisk {
         now: Timestamp,
     ) -> Result<(), ReadFailure> {
         let request = ReadRequest { key, waiter: WaiterId(0), min_rank: 0, max_wait: Duration::MAX };
-        let mut result = store.request_reads(namespace, [request].into_iter(), now)[0].map(drop);
+        let start = store.request_reads(namespace, [request].into_iter(), now).pop();
+        let mut result = start.ok_or(ReadFailure::Overloaded)?.map(drop);
         for (drive_index, drive) in self.drives.borrow_mut().iter_mut().enumerate() {
             let ReadStep::Read(job) = self.tier.lock().poll_read(drive_index, now) else { continue };
             if now < drive.stalled_until {
