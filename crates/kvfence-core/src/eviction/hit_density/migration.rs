@@ -59,9 +59,37 @@ impl<V> HitDensityPolicy<V> {
         if self.queues.get(id).is_some() {
             return;
         }
+        let resident_bytes = self.resident_bytes + size_bytes;
+        self.model.record_insertion(size_bytes, resident_bytes, || resident_bytes);
+        self.insert_with_history(id, value, size_bytes, version, history);
+    }
+
+    /// Gives a resident block of `version` the later use and the higher use count of its own and another copy's `history`.
+    pub fn merge_history(&mut self, id: BlockId, version: VersionId, history: UseHistory) {
+        let Some(own) = self.get_history(id).filter(|_| history.is_used) else { return };
+        let merged = UseHistory {
+            position: own.position,
+            idle_bytes: own.idle_bytes.min(history.idle_bytes),
+            use_count_steps: own.use_count_steps.max(history.use_count_steps),
+            is_used: true,
+        };
+        if merged != own {
+            let size_bytes = self.queues.get(id).map_or(0, |(_, (entry, _))| entry.size_bytes.into());
+            let value = self.remove_block(id).expect("the block is resident");
+            self.insert_with_history(id, value, size_bytes, version, merged);
+        }
+    }
+
+    fn insert_with_history(
+        &mut self,
+        id: BlockId,
+        value: V,
+        size_bytes: u64,
+        version: VersionId,
+        history: UseHistory,
+    ) {
         self.ghosts.remove(id);
         self.resident_bytes += size_bytes;
-        self.model.record_insertion(size_bytes, self.resident_bytes, || self.resident_bytes);
         let entry_bytes = size_bytes.try_into().expect("a block has less than 4 GiB");
         let entry = Entry::from_history(history, entry_bytes, self.clock);
         let version_index = self.versions.assign_index(version);

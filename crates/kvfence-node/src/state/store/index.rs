@@ -7,9 +7,10 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::eviction::{BlockId, EvictionLimit, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
-use kvfence_core::popularity::PopularityRank;
+use kvfence_core::popularity::{Popularity, PopularityRank};
 use kvfence_core::time::Timestamp;
 use kvfence_disk::state::WriteCause;
 use serde::Serialize;
@@ -287,6 +288,15 @@ impl Index {
         let by_age = &mut self.get_partition_blocks(block.partition.id).by_age;
         by_age.remove(&(previous_origin, id));
         by_age.insert((age_origin, id));
+    }
+
+    /// Gives the block with `id`, if it is in memory, the uses of another node's copy where those are more or later.
+    pub(super) fn merge_uses(&mut self, id: BlockId, metadata: &BlockMetadata) {
+        let Some(block) = self.get(id) else { return };
+        if metadata.popularity > block.popularity.load().compute_value(self.now) {
+            block.popularity.store(Popularity::from_value(metadata.popularity, self.now));
+        }
+        self.blocks.merge_history(id, block.partition.version, metadata.history);
     }
 
     /// Gives the block with `id` another placement.

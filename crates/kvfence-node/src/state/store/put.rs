@@ -180,6 +180,7 @@ impl BlockStore {
         let mut state = self.state.lock();
         let check = state.ring_view.renew_check(check).ok_or(NotReserved::NotTarget)?;
         if state.has_copy(name, now) {
+            state.index.advance_timestamp(now);
             state.confirm_duplicate(name.id, check, source, Some(age_origin));
             return Err(NotReserved::AlreadyPresent);
         }

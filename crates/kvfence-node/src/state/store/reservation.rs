@@ -313,6 +313,8 @@ impl State {
         let is_writer = matches!(source, BlockSource::Writer(_));
         if is_writer {
             self.index.record_use(id, UseKind::DuplicatePut);
+        } else if let BlockSource::Node(metadata) = source {
+            self.index.merge_uses(id, metadata);
         }
         let is_kept = !matches!(source, BlockSource::Node(_) | BlockSource::NodeToDisk(_))
             && (held_placement == check.placement() || self.ring_view.is_target(held_placement));

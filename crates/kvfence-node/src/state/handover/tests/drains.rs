@@ -150,3 +150,20 @@ fn first_offer_has_the_most_valuable_runs_and_keeps_each_together() {
     let is_offered = |index: usize| keys.contains(&runs[index][0]);
     assert_eq!(([16, 17, 18, 39].map(is_offered), offer.pending_count), ([false, true, false, true], 320));
 }
+
+#[test]
+fn copy_that_the_receiver_already_has_takes_the_uses_of_the_drained_one() {
+    let mut cluster = Cluster::new(2);
+    let keys = [0, 1].map(|index| cluster.put_run(index, 0..1));
+    (8..40).for_each(|number| cluster.put_block(1, number));
+    (0..20).for_each(|_| cluster.record_reads(0, &keys[0]));
+    cluster.start_drain(0);
+    assert_eq!(finish_drain(&mut cluster, 0).0, DrainEnd::Complete);
+    let [expected, found] = [0, 1].map(|index| {
+        let store = &cluster.nodes[index].store;
+        let mut blocks = store.select_copies(|handle, _| store.export_block(handle, cluster.now)).into_iter();
+        blocks.find(|block| block.key == create_key(0)).unwrap().metadata
+    });
+    assert_eq!(found.history, expected.history);
+    assert!(found.popularity > expected.popularity / 2, "{found:?}");
+}
