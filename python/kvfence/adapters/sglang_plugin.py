@@ -4,6 +4,7 @@ SGLang runs it wherever kvfence is installed, so it does not import `kvfence.ada
 SGLang's internals.
 """
 
+import functools
 import logging
 import sys
 from collections.abc import Callable, Iterator
@@ -55,6 +56,8 @@ def record_launch() -> Iterator[None]:
     _launch.files = _launch.supplement_digest = None
     with ExitStack() as stack:
         try:
+            if _has_lora():
+                _copy_lora_weights()
             files = ModelFiles(list_weight_sources())
             stack.callback(files.close)
             stack.enter_context(files.record_load())
@@ -69,6 +72,26 @@ def record_launch() -> Iterator[None]:
                 _launch.supplement_digest = files.compute_digest(indices=indices) if indices else ""
             except UnverifiedWeightsError as error:
                 _launch.supplement_digest = error
+
+
+def _has_lora() -> bool:
+    from sglang.srt import runtime_context
+
+    return bool(runtime_context.get_lora().enable_lora or runtime_context.get_lora().lora_paths)
+
+
+@functools.cache
+def _copy_lora_weights() -> None:
+    """SGLang keeps safetensors' views of an adapter's file, which would follow a write after the digest."""
+    from sglang.srt.lora.lora import LoRAAdapter
+
+    process_weight = LoRAAdapter._process_weight
+
+    @functools.wraps(process_weight)
+    def process_copy(adapter: Any, name: str, weight: Any, *arguments: Any, **keywords: Any) -> Any:
+        return process_weight(adapter, name, weight.to("cpu", copy=True), *arguments, **keywords)
+
+    LoRAAdapter._process_weight = process_copy
 
 
 def list_weight_sources() -> list[WeightSource]:

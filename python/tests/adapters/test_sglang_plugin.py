@@ -12,8 +12,11 @@ import pytest
 from test_sglang import LoRARef, Scheduler, start_scheduler_process
 
 # isort: split
+import safetensors.torch
+import torch
 from engine_releases import get_metric
 from sglang.srt import plugins
+from sglang.srt.lora.lora import LoRAAdapter
 from sglang_driver import Server, create_server, provide_server, read_pages, start_controller, write_pages  # noqa: F401
 
 from kvfence.adapters import sglang_plugin
@@ -92,6 +95,21 @@ def test_server_with_overwritten_weights_serves_without_the_cache(server):
             with start_controller(server) as controller:
                 assert get_metric("sglang", "unverified_weights") == is_overwritten
                 assert bool(write_pages(controller)) == bool(read_pages(controller)) != is_overwritten
+
+
+def test_loaded_adapter_does_not_follow_a_write_to_its_file(server, tmp_path):
+    """SGLang copies the tensors to a slot long after the launch."""
+    name, path = "model.layers.0.self_attn.o_proj.lora_A.weight", tmp_path / "adapter.safetensors"
+    path.write_bytes(safetensors.torch.save({name: torch.ones(8, 8)}))
+    adapter = SimpleNamespace(layers=[SimpleNamespace(weights={})])
+    with (
+        start_scheduler_process(replace(server, arguments={"enable_lora": True})),
+        sglang_plugin.record_launch(),
+    ):
+        LoRAAdapter._process_weight(adapter, name, safetensors.torch.load_file(path)[name], {"o_proj"})
+    with path.open("r+b") as stream:
+        stream.write(safetensors.torch.save({name: torch.zeros(8, 8)}))
+    assert adapter.layers[0].weights[name].all()
 
 
 def test_refused_server_serves_without_the_cache_only_on_request(server):

@@ -14,6 +14,7 @@ from vllm_setup import BLOCK_TOKENS, OFFLOADING, ROUTES, requires_offloading
 from vllm_simulation import Engine, create_prompt
 
 # isort: split
+import safetensors.torch
 import torch
 from vllm.lora.lora_model import LoRAModel
 from vllm.lora.lora_weights import LoRALayerWeights
@@ -177,6 +178,19 @@ def test_adapter_replaced_under_its_name_neither_loads_nor_stores(config, new_id
         assert run_with_adapter(engine, new_id, 0.25, OTHER_PROMPT) == 0
     assert count_adapter_hit_tokens(config, 1, 0.25, OTHER_PROMPT) == 0
     assert count_adapter_hit_tokens(config, 1, 0.5, OTHER_PROMPT) <= 100
+
+
+def test_loaded_adapter_does_not_follow_a_write_to_its_file(config, tmp_path):
+    """vLLM copies the tensors to a slot long after they were hashed."""
+    path = tmp_path / "adapter.safetensors"
+    path.write_bytes(safetensors.torch.save({"a": torch.ones(2, 4), "b": torch.ones(4, 2)}))
+    with Engine(config), torch.inference_mode():
+        tensors = safetensors.torch.load_file(path)
+        layer = LoRALayerWeights("layer", 2, 2, tensors["a"], tensors["b"])
+        AdapterManager()._add_adapter(LoRAModel(1, 2, {"layer": layer}))
+    with path.open("r+b") as stream:
+        stream.write(safetensors.torch.save({"a": torch.zeros(2, 4), "b": torch.zeros(4, 2)}))
+    assert layer.lora_a.sum() == layer.lora_b.sum() == 8
 
 
 def test_replaced_adapter_does_not_affect_other_adapters(config):

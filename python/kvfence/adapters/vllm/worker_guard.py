@@ -162,6 +162,7 @@ class WorkerGuard:
 
     def _record_adapter(self, manager: Any, adapter: Any) -> None:
         self._adapter_manager = manager
+        _copy_mapped_tensors(vars(adapter))
         try:
             digest = hash_content(vars(adapter) | {"id": None})
         except TypeError:
@@ -174,6 +175,19 @@ class WorkerGuard:
             # Pages of both versions may exist, so the id has no known weights from now on.
             digest = self._adapter_digests[adapter.id] = b""
         self._unreported_status.loaded_adapters.add(Adapter(adapter.id, digest))
+
+
+def _copy_mapped_tensors(value: object) -> None:
+    """safetensors returns views of a file, which follow a later write. Only a copy keeps its digest."""
+    if isinstance(value, torch.Tensor):
+        if value.is_cpu and not value.is_pinned():
+            with torch.inference_mode(value.is_inference()):
+                value.data = value.data.clone()
+    elif isinstance(value, list | tuple | dict):
+        for each in value.values() if isinstance(value, dict) else value:
+            _copy_mapped_tensors(each)
+    elif type(value).__module__.startswith("vllm.lora."):
+        _copy_mapped_tensors(vars(value))
 
 
 def _watch_parameters(model: Any, is_sampled: bool) -> Callable[[], bool]:
