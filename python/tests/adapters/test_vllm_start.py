@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 import vllm_setup as setup
+from engine_releases import get_metric
 from vllm_setup import BLOCK_TOKENS, DIRECT, OFFLOADING, ROUTES, requires_offloading
 from vllm_simulation import Engine, create_prompt
 
@@ -176,6 +177,24 @@ def test_engine_with_a_refused_setting_serves_without_the_cache(create_config, m
             assert engine.get_metric(DISABLED_METRIC, "refused_configuration") == 1
             assert engine.run_prompt(PROMPT) == 0
             assert list_open_files(model) == []
+
+
+def test_invalid_setting_stops_a_refused_engine(create_config):
+    config = create_config(
+        settings={"serve_if_refused": True, "timeout": -1}, prefix_caching_hash_algo="xxhash"
+    )
+    Executor.get_class(config)
+    with pytest.raises(ValueError, match="'timeout' must be a positive"), start_engine(config):
+        pass
+
+
+def test_refused_encoder_decoder_model_gets_no_connector(create_config):
+    """vLLM's scheduler raises for such a model with any connector."""
+    config = create_config(settings={"serve_if_refused": True}, prefix_caching_hash_algo="xxhash")
+    vars(config.model_config)["is_encoder_decoder"] = True
+    Executor.get_class(config)
+    assert config.kv_transfer_config is None
+    assert get_metric("vllm", "refused_configuration") == 1
 
 
 @requires_offloading

@@ -105,11 +105,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     coverage = _COVERAGE
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
-        values = vllm_config.kv_transfer_config.kv_connector_extra_config
-        _check_settings(values, kv_cache_config)
-        # The tenant is a setting of the plugin.
-        own_values = {name: values[name] for name in _OWN_SETTINGS if name in values}
-        self._options = Options.parse(own_values | {"tenant": "unused"})
+        _check_settings(vllm_config.kv_transfer_config.kv_connector_extra_config, kv_cache_config)
+        self._options = self.parse_options(vllm_config)
         check_configuration(vllm_config, kv_cache_config, self._options, _COVERAGE)
         request_page_zeroing(kv_cache_config)
         super().__init__(vllm_config, role, kv_cache_config)
@@ -129,6 +126,14 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
             self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
         else:
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
+
+    @staticmethod
+    def parse_options(config: Any) -> Options:
+        """Raise `ValueError` for an invalid value of one of kvfence's settings."""
+        values = config.kv_transfer_config.kv_connector_extra_config
+        # The tenant is a setting of the plugin.
+        own_values = {name: values[name] for name in _OWN_SETTINGS if name in values}
+        return Options.parse(own_values | {"tenant": "unused"})
 
     @classmethod
     def build_prom_metrics(cls, *arguments: Any) -> _Metrics:

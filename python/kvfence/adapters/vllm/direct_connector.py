@@ -90,7 +90,7 @@ class KvfenceConnector(KVConnectorBase_V1):
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        self._options = Options.parse(self._kv_transfer_config.kv_connector_extra_config, *DIRECT_SETTINGS)
+        self._options = self.parse_options(vllm_config)
         check_configuration(vllm_config, kv_cache_config, self._options, DIRECT_COVERAGE)
         request_page_zeroing(kv_cache_config)
         self._is_decode_engine = has_consumer_sibling(vllm_config)
@@ -107,6 +107,11 @@ class KvfenceConnector(KVConnectorBase_V1):
             self._engine_scheduler = find_caller_variable("self", "Scheduler")
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
         self._step_result = StepResult()
+
+    @staticmethod
+    def parse_options(config: Any) -> Options:
+        """Raise `ValueError` for an invalid setting."""
+        return Options.parse(config.kv_transfer_config.kv_connector_extra_config, *DIRECT_SETTINGS)
 
     @property
     def requires_kv_delivery(self) -> bool:

@@ -23,6 +23,10 @@ def get_refused_class(adapter_name: str, connector_class: Any) -> type:
         build_kv_connector_stats = connector_class.build_kv_connector_stats
         _has_reported = False
 
+        def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
+            connector_class.parse_options(vllm_config)
+            super().__init__(vllm_config, role, kv_cache_config)
+
         @classmethod
         def build_prom_metrics(cls, *arguments: Any) -> Any:
             super().build_prom_metrics(*arguments)

@@ -13,6 +13,7 @@ from typing import Any
 
 from kvfence.adapters.allowlist import RefusalError, handle_refusal
 from kvfence.adapters.common import find_caller_variable
+from kvfence.adapters.status import ExportedStatus
 from kvfence.adapters.vllm.acceptance import require_safe_engine
 from kvfence.adapters.vllm.options import REFUSED_KEY
 from kvfence.adapters.vllm.siblings import CONNECTOR_NAMES, iterate_connectors
@@ -41,6 +42,7 @@ def install_start_checks() -> None:
             # vLLM has turned it off for the refused connector, but Mamba layers require it.
             vllm_config.scheduler_config.disable_hybrid_kv_cache_manager = False
         if is_complete:
+            _remove_unsupported_connector(vllm_config)
             _cache_uses.add(
                 any(_find_coverage(vllm_config, each) for each in _iterate_own_connectors(vllm_config))
             )
@@ -75,6 +77,24 @@ def _check_engine(config: Any, kv_cache_configs: Sequence[Any]) -> bool:
                 _record_refusal(config)
                 return True
     return False
+
+
+def _remove_unsupported_connector(config: Any) -> None:
+    """vLLM's scheduler raises for an encoder-decoder model with any connector, even a disabled one."""
+    from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+
+    transfer = config.kv_transfer_config
+    if getattr(transfer, "kv_connector", None) in CONNECTOR_NAMES and config.model_config.is_encoder_decoder:
+        connector_class = KVConnectorFactory.get_connector_class(transfer)
+        if reason := getattr(connector_class, "reason", None):
+            config.kv_transfer_config = None
+            _get_exported_status(connector_class.adapter_name).record_disabled(reason)
+
+
+@functools.cache
+def _get_exported_status(adapter_name: str) -> ExportedStatus:
+    """Without a connector, vLLM exports only the default registry."""
+    return ExportedStatus(adapter_name)
 
 
 def _find_coverage(config: Any, fields: Any) -> Any:

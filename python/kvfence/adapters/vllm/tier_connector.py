@@ -112,7 +112,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
     _scheduler_guard: SchedulerGuard
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
-        self._options = _parse_options(vllm_config)
+        self._options = self.parse_options(vllm_config)
         check_configuration(vllm_config, kv_cache_config, self._options, OFFLOADING_COVERAGE)
         request_page_zeroing(kv_cache_config)
         self._is_decode_engine = has_consumer_sibling(vllm_config)
@@ -138,6 +138,11 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self._reservations = RowReservations(self.scheduler.manager.primary_tier.get_num_available_chunks)
             install_segment_hook(self._tier.start_next_segment)
             install_offer_filter(self.scheduler.manager, self._tier.is_cached)
+
+    @staticmethod
+    def parse_options(config: Any) -> Options:
+        """Raise `ValueError` for an invalid setting."""
+        return Options.parse(config.kv_transfer_config.kv_connector_extra_config, *TIER_SETTINGS)
 
     def shutdown(self) -> None:
         super().shutdown()
@@ -346,10 +351,6 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         return report if report.copies or report.status != WorkerStatus() else None
 
 
-def _parse_options(config: Any) -> Options:
-    return Options.parse(config.kv_transfer_config.kv_connector_extra_config, *TIER_SETTINGS)
-
-
 def choose_pages_per_chunk(config: Any, kv_cache_config: Any, options: Options) -> int:
     """Return the pages of each group that form one chunk."""
     groups = list_groups(kv_cache_config)
@@ -372,7 +373,7 @@ def _translate_config(config: Any, pages_per_chunk: int) -> Any:
     translated.kv_transfer_config.engine_id = derive_buffer_id(config)
     translated.kv_transfer_config.kv_connector_extra_config = {
         "spec_name": "TieringOffloadingSpec",
-        "cpu_bytes_to_use": _parse_options(config).host_buffer_bytes,
+        "cpu_bytes_to_use": KvfenceOffloadingConnector.parse_options(config).host_buffer_bytes,
         "blocks_per_chunk": pages_per_chunk,
         "offload_prompt_only": False,
         # Routers need the tokens and the parent of each chunk.
