@@ -101,6 +101,10 @@ impl NodeConnection {
     /// Reserves the keys of `batch` as a run of their own, and returns the first outcome.
     pub fn reserve_blocks(&mut self, batch: Batch) -> ReserveOutcome {
         let placement = Placement::from_run_key(&batch.keys[0]);
+        self.reserve_blocks_with(batch, placement)
+    }
+
+    fn reserve_blocks_with(&mut self, batch: Batch, placement: Placement) -> ReserveOutcome {
         let request =
             ReserveRequest { batch, placement, first_position: None, store_id: 0, may_split: false };
         let reply = self.call(Request::Reserve(request));
@@ -129,7 +133,12 @@ impl NodeConnection {
 
     /// Reserves a block, sends its data and returns the outcome of its commit.
     pub fn try_put_block(&mut self, key: BlockKey) -> CommitOutcome {
-        let (reservation, checksum) = (self.upload_block(key), Checksum::compute(&key, &[1]));
+        let reservation = self.upload_block(key);
+        self.commit_block(key, reservation)
+    }
+
+    fn commit_block(&mut self, key: BlockKey, reservation: ReservationId) -> CommitOutcome {
+        let checksum = Checksum::compute(&key, &[1]);
         let reply = self.call(Request::Commit { reservation, checksum, age: Duration::ZERO });
         let Reply::Committed { outcome, .. } = reply else { panic!("{reply:?}") };
         outcome
@@ -137,8 +146,12 @@ impl NodeConnection {
 
     /// Reserves a block and sends its data.
     pub fn upload_block(&mut self, key: BlockKey) -> ReservationId {
+        self.upload_block_with(key, Placement::from_run_key(&key))
+    }
+
+    fn upload_block_with(&mut self, key: BlockKey, placement: Placement) -> ReservationId {
         let batch = self.create_batch(key);
-        let ReserveOutcome::Granted(reservation) = self.reserve_blocks(batch) else {
+        let ReserveOutcome::Granted(reservation) = self.reserve_blocks_with(batch, placement) else {
             panic!("no reservation")
         };
         self.1.sender.queue(0, &Request::Data { reservation }, 1);
@@ -238,4 +251,20 @@ fn a_maximum_age_that_is_set_later_expires_each_copy_with_the_first_one() {
     wait_until("all copies have expired", || {
         [&mut first, &mut second].iter_mut().all(|node| !node.has_block(key) && !node.has_block(moved_key))
     });
+}
+
+/// The second writer does not reach the first node, and stores the block in a run that begins earlier.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_duplicate_in_another_run_expires_with_the_first_copy() {
+    let (_cluster, [mut first, mut second]) = start_nodes(["--tenant-max-age acme=6s"; 2]);
+    let [key, parent_key] = [&mut first, &mut second].map(|node| get_key(&node.list_owned_chains::<1>()[0]));
+    first.put_block(key);
+    let first_expiry = Instant::now() + Duration::from_secs(6);
+    std::thread::sleep(Duration::from_secs(3));
+    let reservation = second.upload_block_with(key, Placement::from_run_key(&parent_key));
+    assert_eq!(second.commit_block(key, reservation), CommitOutcome::Committed);
+    std::thread::sleep(first_expiry.saturating_duration_since(Instant::now()));
+    assert!(!first.has_block(key));
+    assert!(!second.has_block(key), "known issue: the nodes reach each other, and do not compare the ages");
 }
