@@ -4,10 +4,13 @@ Found by an independent tester (a model) on rate-limited links. A trial of two l
 
 | Observed | Cause | Fix | Test |
 |---|---|---|---|
-| 16 client hosts were cut off, and the node sent no payload to anyone for 7 s | A full link queue allows one probe in 100 ms, and gave it to the oldest get. Each dead connection went first. | The probe goes to the newest get. A connection whose kernel is silent gets no further grant. | `queued_gets_of_hosts_that_are_cut_off_do_not_close_the_link`: 29 of 29 gets were late, now 0 |
+| 16 client hosts were cut off, and the node sent no payload to anyone for 7 s | A full link queue allows one probe in 100 ms, and gave it to the oldest get. Each dead connection went first. | The probe goes to the newest get. A connection whose kernel is silent gets no further grant. After 100 ms without any acknowledgement, a backlog counts in no forecast until its client is heard again. | `queued_gets_of_hosts_that_are_cut_off_do_not_close_the_link`: 29 of 29 gets were late, now 0 |
 | A third of 600 simultaneous restores on a new node ended as `node_stalled` | No window before the first overflow | A window of 2 MiB once three hosts have a backlog. It doubles in each round trip without a queue. | `first_burst_of_a_node_queues_no_longer_than_later_ones`: the model's queue was 2.6 s, now under 130 ms |
 | On a link with 0.8 of `--link-rate`, 96 to 99% of restores waited for their deadline | The flag hid the measured rate | The lower one counts | `overload_is_refused_on_a_link_that_carries_less_than_its_configured_rate` |
 | A third of the restores of a busy node ended as `node_suspected` | Its pongs waited behind its payload | A late ping opens no breaker while its node announces a wait | `late_ping_counts_only_while_its_node_announces_no_wait` |
+
+**Wrong guess: the probe's order suffices.** On real processes 7 of 20 restores were still refused, because the forecast counted the dead connections that had not had a grant yet. Leaving out the hosts that have
+a silent connection removed one host in 100 ms (41 of 41 gets refused in the model), and ignoring the backlog only during a silence left 2 of 40.
 
 **Wrong guess: the window can apply from the start.** With any growth, one client at a round trip of 80 ms took 2.57 s for 2.15 s of link time, because each node sees its first large burst only in the second call.
 One or two hosts therefore still start without a window.

@@ -665,6 +665,7 @@ fn queued_gets_of_hosts_that_are_cut_off_do_not_close_the_link() {
     for connection in 0..DEAD_HOST_COUNT * CONNECTIONS_PER_HOST {
         model.submit_get("acme", connection);
     }
+    model.max_wait = Duration::from_millis(290);
     model.run(1.0, |_| ());
     let healthy_connections = DEAD_HOST_COUNT * CONNECTIONS_PER_HOST..CONNECTION_COUNT;
     let gets =

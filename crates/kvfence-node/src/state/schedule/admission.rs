@@ -175,6 +175,7 @@ impl Scheduler {
         if is_get {
             self.demand.record_uses(demand.block_count as u64 * demand.block_bytes, now);
         }
+        self.flows[connection].contact_at = now;
         let forecast = self.create_forecast(connection, &demand.tenant, now);
         let wait = forecast.estimate_time(0);
         // Without a backlog one block always goes, because only traffic corrects a rate that is too low.
@@ -300,8 +301,12 @@ impl Scheduler {
         // A host without a queue of its own passes the others, whichever bottleneck they wait for.
         let shares_link = is_unordered && self.is_limited_by_route(own_flow, now);
         if [link, thread].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
+            // A client that is cut off stalls only after its next grant, and a silent link issues few.
+            let silence_end = self.link_queue.find_silence_end(now);
             for flow in self.iter_backlogged_flows() {
-                if flow.is_stalled && !std::ptr::eq(flow, own_flow) {
+                let may_be_cut_off =
+                    flow.contact_at < silence_end && !self.hosts[flow.host_index].is_same_host;
+                if (flow.is_stalled || may_be_cut_off) && !std::ptr::eq(flow, own_flow) {
                     continue;
                 }
                 if shares_link

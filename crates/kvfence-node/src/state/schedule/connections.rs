@@ -185,7 +185,7 @@ impl Scheduler {
         let is_late = lateness > MAX_REPORT_LATENESS;
         let granted_at = last_grant.map(|grant| grant.granted_at).filter(|_| !is_late);
         if delivered_bytes > 0 {
-            flow.progress_at = now;
+            (flow.progress_at, flow.contact_at) = (now, now);
         }
         let (host_index, silence) = (flow.host_index, now.duration_since(flow.progress_at));
         let host_latency = self.hosts[host_index].path.latency();

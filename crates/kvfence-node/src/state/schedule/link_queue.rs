@@ -42,6 +42,8 @@ pub(super) struct LinkQueue {
     delivered_bytes: u64,
     /// No queued byte was granted earlier.
     oldest_granted_at: Timestamp,
+    acknowledged_at: Timestamp,
+    silence_ended_at: Timestamp,
     /// `None` until payload has exceeded the maximum delay, or several hosts have had a backlog at once.
     window_bytes: Option<u64>,
     /// Whether payload has exceeded the maximum delay. Until then, the window doubles in each round trip without a queue.
@@ -77,6 +79,13 @@ impl LinkQueue {
         let has_room =
             queued_bytes < window_bytes && now <= self.oldest_granted_at + self.compute_max_delay();
         (queued_bytes == 0 || has_room).then_some(window_bytes)
+    }
+
+    /// Returns the end of the last silence, in which payload was queued and no reader acknowledged any for the maximum
+    /// delay. Even a slow link delivers some, so the clients of that time may be cut off.
+    pub(super) fn find_silence_end(&self, now: Timestamp) -> Timestamp {
+        let is_silent = now > self.oldest_granted_at.max(self.acknowledged_at) + self.compute_max_delay();
+        if is_silent && self.count_queued_bytes() > 0 { now } else { self.silence_ended_at }
     }
 
     /// The reader of a probe may be unreachable too, so another one follows after the maximum delay.
@@ -123,6 +132,8 @@ impl LinkQueue {
         acknowledged_at: Timestamp,
     ) {
         self.delivered_bytes += byte_count;
+        (self.silence_ended_at, self.acknowledged_at) =
+            (self.find_silence_end(acknowledged_at), acknowledged_at);
         let (offset, queued_bytes) = (position.end_offset - remaining_bytes, self.count_queued_bytes());
         // Payload that a later grant has passed has waited for its reader.
         if offset <= self.departed_offset {
