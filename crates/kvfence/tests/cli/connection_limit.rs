@@ -40,6 +40,16 @@ fn excess_connection_is_refused_by_name_and_open_ones_keep_working() {
     });
 }
 
+#[test]
+fn node_at_its_connection_limit_gets_the_address_checks_that_its_join_needs() {
+    let cluster = start_cluster(1);
+    // Every connection is above this limit.
+    let mut command = create_command("node --name a --listen 127.0.0.1:0 --memory 16MiB --max-connections 0");
+    command.args(["--threads", "1", "--membership", &cluster.membership_url]);
+    let (_process, announcement) = spawn_server(command);
+    assert_eq!(announcement["name"], "a", "a node announces itself after most of its peers have reached it");
+}
+
 /// Calls `check` with the admin address of a node that has `descriptor_limit`.
 fn check_admin_address(descriptor_limit: usize, check: impl FnOnce(&str)) {
     let store = start_cluster(0);
