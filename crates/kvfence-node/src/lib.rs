@@ -17,7 +17,7 @@ pub mod status;
 mod test_support;
 
 pub use config::disk::{DiskFile, DiskOptions};
-pub use config::file::{apply_config_file, watch_config_file};
+pub use config::file::{apply_config_file, apply_config_path, watch_config_file};
 pub use config::flags::{NodeConfig, SecurityOptions, read_secrets};
 pub use config::policies::parse_rate;
 pub use config::policies::{PolicyOptions, list_max_age_tenants};

@@ -39,7 +39,7 @@ fn start_does_not_refuse_a_nonblocking_writer_of_the_file() {
     let config = NodeConfig { config: Some(path.to_path_buf()), ..parse_config(REQUIRED_KEYS, &[]).unwrap() };
     let (parsed_config, writer_path) = (config.clone(), path.to_path_buf());
     // The callback runs while the start reads the file.
-    let open_writer = move || {
+    let open_writer = move |_: &std::path::Path| {
         let result = rustix::fs::open(&writer_path, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty());
         assert_ne!(result.err(), Some(Errno::AGAIN), "the start refuses a writer");
         Ok(parsed_config.clone())

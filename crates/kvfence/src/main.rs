@@ -20,6 +20,7 @@ mod token;
 mod top;
 mod up;
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -127,9 +128,13 @@ fn to_usage_error(error: anyhow::Error) -> clap::Error {
     clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n"))
 }
 
-fn parse_arguments() -> Result<Arguments, clap::Error> {
-    let command = kvfence_node::apply_config_file(create_command(), "node", std::env::args_os())
-        .map_err(to_usage_error)?;
+/// `config_path` is read instead of the value of `--config`.
+fn parse_arguments(config_path: Option<&Path>) -> Result<Arguments, clap::Error> {
+    let command = match config_path {
+        Some(path) => kvfence_node::apply_config_path(create_command(), "node", path),
+        None => kvfence_node::apply_config_file(create_command(), "node", std::env::args_os()),
+    };
+    let command = command.map_err(to_usage_error)?;
     let arguments = Arguments::from_arg_matches(&command.clone().try_get_matches()?)?;
     if let (Command::Node(node), Some(definition)) = (&arguments.command, command.find_subcommand("node")) {
         serve::check_replaced_lists(&node.options, definition).map_err(to_usage_error)?;
@@ -137,7 +142,7 @@ fn parse_arguments() -> Result<Arguments, clap::Error> {
     Ok(arguments)
 }
 
-fn parse_node_config() -> Result<kvfence_node::NodeConfig> {
+fn parse_node_config(config_path: &Path) -> Result<kvfence_node::NodeConfig> {
     // The last paragraph of clap's message refers to `--help`, and its source repeats the cause.
     let describe_error = |error: clap::Error| {
         let message = error.to_string();
@@ -150,14 +155,14 @@ fn parse_node_config() -> Result<kvfence_node::NodeConfig> {
                 .trim_start_matches("error: ")
         )
     };
-    match parse_arguments().map_err(describe_error)?.command {
+    match parse_arguments(Some(config_path)).map_err(describe_error)?.command {
         Command::Node(command) => Ok(command.options),
         _ => anyhow::bail!("the command is not `node`"),
     }
 }
 
 fn main() -> ExitCode {
-    let Arguments { command } = parse_arguments().unwrap_or_else(|error| error.exit());
+    let Arguments { command } = parse_arguments(None).unwrap_or_else(|error| error.exit());
     let log_format = command.get_logging().map_or(LogFormat::Text, |(logging, _)| logging.log_format);
     let log_queue = LogQueue::start(std::io::stderr(), log_format).expect("the log thread starts");
     let error = run_command(command, &log_queue).err().filter(|error| !error.is::<output::OutputClosed>());

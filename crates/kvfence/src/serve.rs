@@ -1,6 +1,7 @@
 //! `kvfence node` and `kvfence coordinator`.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use kvfence_core::credential::TokenId;
@@ -63,7 +64,7 @@ pub fn check_replaced_lists(config: &NodeConfig, definition: &clap::Command) -> 
 }
 
 /// The first stop signal starts a drain and a leave, and the second ends the process at once.
-pub async fn run_node(config: NodeConfig, parse_config: fn() -> Result<NodeConfig>) -> Result<()> {
+pub async fn run_node(config: NodeConfig, parse_config: fn(&Path) -> Result<NodeConfig>) -> Result<()> {
     let policies = kvfence_node::watch_config_file(&config, parse_config)?;
     let mut signals = StopSignals::install()?;
     let (request_shutdown, shutdown) = oneshot::channel();

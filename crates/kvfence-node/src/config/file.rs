@@ -80,16 +80,17 @@ impl ConfigFile {
 }
 
 /// Returns policies that follow the configuration file of `config`, if it has one. `parse_config` reads the
-/// flags, the environment and the file again.
+/// flags and the environment again, with the file at the absolute path that it gets. A relative `--config` would
+/// follow the working directory through a rename.
 pub fn watch_config_file(
     config: &NodeConfig,
-    parse_config: impl Fn() -> anyhow::Result<NodeConfig> + Send + Sync + 'static,
+    parse_config: impl Fn(&Path) -> anyhow::Result<NodeConfig> + Send + Sync + 'static,
 ) -> anyhow::Result<Option<Watched<Policies>>> {
     // A pipe cannot be read again.
     let Some(path) = config.config.as_deref().filter(|path| path.is_file()) else { return Ok(None) };
     let initial_table = ConfigFile::read(path).with_context(|| describe_unusable_file(path))?.table;
     let load = move |path: &Path, previous: Option<&Policies>| {
-        let (policies, file) = (parse_config()?.policies.collect_policies()?, ConfigFile::read(path)?);
+        let (policies, file) = (parse_config(path)?.policies.collect_policies()?, ConfigFile::read(path)?);
         previous.map_or(Ok(()), |previous| file.check_change(previous, &policies))?;
         let keys = list_restart_keys(&initial_table, &file.table);
         if !keys.is_empty() {
@@ -144,12 +145,16 @@ pub fn apply_config_file(
     subcommand_name: &str,
     arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
 ) -> anyhow::Result<Command> {
-    let path = find_config_path(&command, subcommand_name, arguments)?;
-    let (Some(path), Some(subcommand)) = (path, command.find_subcommand(subcommand_name)) else {
-        return Ok(command);
-    };
-    let subcommand =
-        set_defaults(subcommand.clone(), &path).with_context(|| describe_unusable_file(&path))?;
+    match find_config_path(&command, subcommand_name, arguments)? {
+        Some(path) => apply_config_path(command, subcommand_name, &path),
+        None => Ok(command),
+    }
+}
+
+/// Returns `command` with the defaults of `subcommand_name` from the file at `path`.
+pub fn apply_config_path(command: Command, subcommand_name: &str, path: &Path) -> anyhow::Result<Command> {
+    let Some(subcommand) = command.find_subcommand(subcommand_name) else { return Ok(command) };
+    let subcommand = set_defaults(subcommand.clone(), path).with_context(|| describe_unusable_file(path))?;
     Ok(command.mut_subcommand(subcommand_name, |_| subcommand))
 }
 

@@ -76,6 +76,26 @@ fn a_flag_can_override_a_maximum_age_of_the_file_but_cannot_drop_it() {
     expect_error(&mut create_command(&arguments), "omits its tenant \"acme\"");
 }
 
+#[test]
+fn relative_config_path_reloads_the_file_of_a_replaced_working_directory() {
+    let (store, directory) = (start_cluster(0), tempfile::tempdir().unwrap());
+    let [current, next, previous] = ["current", "next", "previous"].map(|name| directory.path().join(name));
+    for (path, max_age) in [(&current, "1h"), (&next, "1s")] {
+        std::fs::create_dir(path).unwrap();
+        write_file(path, "node.toml", &format!("[tenant_max_age]\nacme = '{max_age}'\n"));
+    }
+    let mut command = create_command("node --name a --listen 127.0.0.1:0 --memory 16MiB --config node.toml");
+    command.current_dir(&current).args(["--membership", &store.membership_url]);
+    let (_process, announcement) = spawn_server(command);
+    let seeds = vec![announcement["address"].as_str().unwrap().to_owned()];
+    let client = create_client(ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(seeds) });
+    let keys = derive_keys("acme", "v1");
+    assert!(store_blocks(&client, &keys) > 0);
+    std::fs::rename(&current, previous).unwrap();
+    std::fs::rename(next, current).unwrap();
+    wait_until("the blocks expire", || client.lookup(&keys, TIMEOUT).prefix_blocks == 0);
+}
+
 /// Sends requests to one node, without a client.
 pub struct NodeConnection(Runtime, Connection);
 
