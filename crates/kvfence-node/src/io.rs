@@ -4,6 +4,7 @@ pub(crate) mod admin;
 pub(crate) mod checkpoint;
 mod connection;
 pub(crate) mod disk;
+pub(crate) mod drives;
 pub(crate) mod listener;
 pub(crate) mod node;
 pub(crate) mod peers;

@@ -19,7 +19,7 @@ use crate::arena::Arena;
 use crate::config::flags::NodeConfig;
 use crate::config::security::SecurityFiles;
 use crate::io::admin::serve_admin;
-use crate::io::checkpoint::CheckpointFile;
+use crate::io::checkpoint::Checkpoints;
 use crate::io::disk::OpenDisk;
 use crate::io::listener::{raise_descriptor_limit, serve_clients};
 use crate::io::node::Node;
@@ -79,12 +79,8 @@ pub async fn run_reloadable_node(
     let connection_limit = raise_descriptor_limit(thread_count).min(config.max_connections);
     let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
     let disk = OpenDisk::open(&config.disk, config.memory)?;
-    let checkpoint = config.disk.disk.first().map(|file| CheckpointFile::new(&file.path));
-    // Every read of a lost file's records would fail, and keep its drive out of use.
-    if disk.as_ref().is_some_and(|disk| disk.has_new_file) {
-        checkpoint.iter().for_each(CheckpointFile::delete);
-    }
-    let previous_epoch = checkpoint.as_ref().map(CheckpointFile::read_epoch);
+    let checkpoint = disk.as_ref().map(|disk| disk.checkpoints.clone());
+    let previous_epoch = checkpoint.as_ref().map(Checkpoints::get_epoch);
     // The blocks of a checkpoint are misses until the node has joined, so it does not wait for its memory first.
     let create_arena = if matches!(previous_epoch, Some(Ok(_))) { Arena::map_on_demand } else { Arena::new };
     let arena = workers.spawn(async move { create_arena(config.memory) }).await??;
@@ -102,7 +98,7 @@ pub async fn run_reloadable_node(
     if let Some((checkpoint, previous_epoch)) = checkpoint.clone().zip(previous_epoch) {
         node.state().start_retention(config.disk.get_restart_timeout(), previous_epoch, read_clock());
         if node.state().get_claimed_epoch().is_none() {
-            checkpoint.delete();
+            checkpoint.delete_found_copies();
         }
         node.attach_checkpoint(checkpoint);
     }

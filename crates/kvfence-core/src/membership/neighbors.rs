@@ -3,7 +3,7 @@
 use crate::ring::{Member, Ring};
 
 /// The number of removers that a node names, and of peers that it monitors.
-const NEIGHBOR_COUNT: usize = 8;
+pub(super) const NEIGHBOR_COUNT: usize = 8;
 
 /// A node's neighbors in a circular order of the ring. The order is by name hash, because nodes with adjacent names
 /// often fail together.
@@ -17,16 +17,22 @@ pub(super) struct Neighbors {
 
 impl Neighbors {
     pub fn select(ring: &Ring, name: &str) -> Self {
-        let hash_name = |name: &str| *blake3::hash(name.as_bytes()).as_bytes();
-        let own_hash = hash_name(name);
-        let mut others = Vec::from_iter(ring.members.iter().filter(|member| *member.name != *name));
-        others.sort_by_cached_key(|member| {
-            let hash = hash_name(&member.name);
-            (hash < own_hash, hash)
-        });
+        let others = sort_other_members(ring, name);
         Self {
             successors: others.iter().take(NEIGHBOR_COUNT).map(|member| (*member).clone()).collect(),
             predecessors: others.iter().rev().take(NEIGHBOR_COUNT).map(|member| (*member).clone()).collect(),
         }
     }
+}
+
+/// Returns the members that follow `name` in the circular order.
+pub(super) fn sort_other_members<'a>(ring: &'a Ring, name: &str) -> Vec<&'a Member> {
+    let hash_name = |name: &str| *blake3::hash(name.as_bytes()).as_bytes();
+    let own_hash = hash_name(name);
+    let mut others = Vec::from_iter(ring.members.iter().filter(|member| *member.name != *name));
+    others.sort_by_cached_key(|member| {
+        let hash = hash_name(&member.name);
+        (hash < own_hash, hash)
+    });
+    others
 }

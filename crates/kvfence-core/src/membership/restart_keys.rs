@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::neighbors::{NEIGHBOR_COUNT, sort_other_members};
 use super::peer::{Deposit, PeerCall, PeerReply, PeerRequest, RestartKey};
 use super::timing::Timing;
 use crate::limits::MAX_MEMBER_COUNT;
-use crate::ring::{Epoch, Member, Ring};
+use crate::ring::{Epoch, Member, MemberState, Ring};
 use crate::time::Timestamp;
 
-/// A peer erases a key this long after it has read the node's next epoch.
+/// A peer erases a key this long after it has read that a later epoch of the node has left `Standby`, which ends its claim.
 const CLAIM_PERIOD: Duration = Duration::from_secs(30);
 
 /// A peer's permission to take over a disk.
@@ -33,10 +34,8 @@ pub struct Release {
 pub enum ClaimError {
     /// The earlier epoch belongs to another generation.
     OtherGeneration,
-    /// No successor has the key.
+    /// No member has the key.
     NoKey,
-    /// The successors that may have it did not answer in time.
-    Timeout,
 }
 
 #[derive(Clone, Debug)]
@@ -62,10 +61,12 @@ impl HeldKeys {
         }
     }
 
-    /// `find_epoch` returns the epoch that has a name in the ring.
-    pub fn erase_old_keys(&mut self, find_epoch: impl Fn(&str) -> Option<Epoch>, now: Timestamp) {
+    /// `find_member` returns the member that has a name in the ring.
+    pub fn erase_old_keys<'a>(&mut self, find_member: impl Fn(&str) -> Option<&'a Member>, now: Timestamp) {
         self.0.retain(|epoch, held| {
-            if find_epoch(&held.name).is_some_and(|current| current != *epoch) {
+            if find_member(&held.name)
+                .is_some_and(|member| member.epoch != *epoch && member.state != MemberState::Standby)
+            {
                 held.erase_at = held.erase_at.min(now + CLAIM_PERIOD);
             }
             now < held.erase_at
@@ -90,51 +91,63 @@ impl HeldKeys {
     }
 }
 
-/// A member's requests for the key of an earlier epoch.
+/// A member's requests for the key of an earlier epoch. It has no timeout: the node withdraws it after
+/// `--restart-timeout`, when the peers have erased the key.
 #[derive(Clone, Debug)]
 pub(super) struct Claim {
     pub epoch: Epoch,
     /// `None` once the claim has a result.
     pub next_round_at: Option<Timestamp>,
-    deadline: Timestamp,
     /// The addresses of the peers that have no key.
     declined_addresses: BTreeSet<Arc<str>>,
 }
 
 impl Claim {
-    pub fn new(epoch: Epoch, timing: &Timing, now: Timestamp) -> Self {
-        let deadline = now + timing.member_timeout;
-        Self { epoch, next_round_at: Some(now), deadline, declined_addresses: BTreeSet::new() }
+    pub fn new(epoch: Epoch, now: Timestamp) -> Self {
+        Self { epoch, next_round_at: Some(now), declined_addresses: BTreeSet::new() }
     }
 
     /// Returns the requests that are due. An error is returned once.
+    ///
+    /// Until `is_reachable`, no peer may have the key of `claimant`, so its end would lose what it had imported.
     pub fn plan_round(
         &mut self,
-        claimant: Epoch,
-        successors: &[Member],
+        (name, claimant): (&str, Epoch),
+        ring: &Ring,
+        is_reachable: bool,
         timing: &Timing,
         now: Timestamp,
     ) -> Result<Vec<PeerCall>, ClaimError> {
         if self.next_round_at.take_if(|time| *time <= now).is_none() {
             return Ok(Vec::new());
+        } else if claimant.generation != self.epoch.generation {
+            return Err(ClaimError::OtherGeneration);
         }
+        let mut peers = self.list_possible_holders(ring, name);
+        peers.retain(|peer| !self.declined_addresses.contains(&peer.address));
+        if peers.is_empty() {
+            return Err(ClaimError::NoKey);
+        }
+        self.next_round_at = Some(now + timing.retry_interval());
         let request = PeerRequest::ClaimKey { epoch: self.epoch, claimant };
-        let peers = successors.iter().filter(|peer| !self.declined_addresses.contains(&peer.address));
-        let calls = Vec::from_iter(peers.map(|peer| PeerCall {
+        let create_call = |peer: &Member| PeerCall {
             address: peer.address.clone(),
             request: request.clone(),
             sent_at: now,
-        }));
-        if claimant.generation != self.epoch.generation {
-            Err(ClaimError::OtherGeneration)
-        } else if calls.is_empty() {
-            Err(ClaimError::NoKey)
-        } else if now >= self.deadline {
-            Err(ClaimError::Timeout)
-        } else {
-            self.next_round_at = Some(now + timing.retry_interval());
-            Ok(calls)
-        }
+        };
+        Ok(peers.into_iter().take(if is_reachable { NEIGHBOR_COUNT } else { 0 }).map(create_call).collect())
+    }
+
+    /// Returns the members that can have been successors of the claimed epoch. Later joins may have displaced them,
+    /// but none follows [`NEIGHBOR_COUNT`] members that are older than that epoch.
+    fn list_possible_holders<'a>(&self, ring: &'a Ring, name: &str) -> Vec<&'a Member> {
+        let mut older_count = 0;
+        let members = sort_other_members(ring, name).into_iter().take_while(|member| {
+            let is_possible = older_count < NEIGHBOR_COUNT;
+            older_count += usize::from(member.epoch.revision < self.epoch.revision);
+            is_possible
+        });
+        members.collect()
     }
 
     /// Returns the first release.

@@ -10,8 +10,8 @@
 //! | The rest | Frames: a little-endian `u32` length, that much AES-256-GCM ciphertext, and the tag |
 //!
 //! A frame's nonce is its index, and its plaintext is in the postcard encoding. The first has the caller's context,
-//! the reference for the ages, and the drives' segments. Each further one has a namespace and some of its records.
-//! The last one is empty. So a changed, reordered or truncated checkpoint is rejected as a whole.
+//! the reference for the ages, the drives' segments and, optionally, their files' ids, which release 0.4.0 ignores. Each
+//! further one has a namespace and some of its records. The last one is empty. So a changed, reordered or truncated checkpoint is rejected as a whole.
 
 use std::io::{self, Read, Write};
 
@@ -26,10 +26,13 @@ use super::memory::SecretMemory;
 use crate::block::AgeOrigin;
 use crate::layout::{KEY_BYTES, TAG_BYTES};
 use crate::shared_state::SharedState;
-use crate::state::{Config, DiskState, ListCursor, LogSnapshot, RecordSnapshot};
+use crate::state::{Config, DiskState, FileId, ListCursor, LogSnapshot, RecordSnapshot};
 
 /// The largest context of a checkpoint.
 pub const MAX_CONTEXT_BYTES: usize = 64 << 10;
+
+/// The start of a checkpoint in every version of the format.
+pub const FORMAT_NAME: &[u8] = MAGIC.split_at(MAGIC.len() - size_of::<u16>()).0;
 
 const MAGIC: &[u8; 16] = b"kvfence index\0\x01\0";
 const PREFIX_BYTES: usize = MAGIC.len() + 32;
@@ -48,7 +51,7 @@ pub enum CheckpointError {
     UnknownFormat,
     #[error("the checkpoint is damaged, or was written under another restart key")]
     NotAuthentic,
-    #[error("the checkpoint was written for another number or size of drives")]
+    #[error("no disk file is one of those for which the checkpoint was written, with the same size")]
     OtherDrives,
     #[error("the context has {0} bytes; expected at most {MAX_CONTEXT_BYTES}")]
     ContextTooLarge(usize),
@@ -140,7 +143,7 @@ pub fn write_checkpoint(
     let config = shared.lock().get_config().clone();
     let mut codec = FrameCodec::new(key, &prefix, &config)?;
     let header = Header { context: context.into(), age_reference, logs: shared.lock().export_logs() };
-    let header_bytes = codec.encode(0, &header);
+    let header_bytes = codec.encode(0, &(header, shared.lock().list_file_ids()));
     codec.write_frame(&mut output, header_bytes)?;
     let mut cursor = ListCursor::default();
     loop {
@@ -163,7 +166,8 @@ pub struct ImportedIndex {
 }
 
 impl ImportedIndex {
-    /// Reads a checkpoint into `state`, which must be new. It takes no lock and touches no drive.
+    /// Reads a checkpoint into `state`, which must be new and have its file states. It leaves out the records of
+    /// files that are closed, replaced or resized. It takes no lock and touches no drive.
     ///
     /// `age_reference` is the exporter's reference time on this process's clock, or an earlier time. Each block gets
     /// a commit id from `issue_commit_id`, because the old ones belong to another epoch. If the index is smaller than
@@ -181,17 +185,21 @@ impl ImportedIndex {
             return Err(CheckpointError::UnknownFormat);
         }
         let mut codec = FrameCodec::new(key, &prefix, state.get_config())?;
-        let (header, _) = decode::<Header>(codec.read_frame(&mut input)?)?;
-        if !header.logs.iter().map(|log| &log.layout).eq(&state.get_config().drives) {
+        let (header, rest) = decode::<Header>(codec.read_frame(&mut input)?)?;
+        let file_ids: Vec<Option<FileId>> = if rest.is_empty() { Vec::new() } else { decode(rest)?.0 };
+        let drive_indexes = state.match_drives(&header.logs, &file_ids);
+        if drive_indexes.iter().all(Option::is_none) {
             return Err(CheckpointError::OtherDrives);
         }
         let clock_offset = age_reference.0.saturating_sub(header.age_reference.0);
-        state.import_logs(&header.logs, |state| {
+        state.import_logs(&header.logs, &drive_indexes, |state| {
             while let frame @ [_, ..] = codec.read_frame(&mut input)? {
                 let (namespace, mut rest) = decode::<Namespace>(frame)?;
                 while !rest.is_empty() {
                     let mut record: RecordSnapshot;
                     (record, rest) = decode(rest)?;
+                    let Some(drive_index) = drive_indexes[usize::from(record.drive_index)] else { continue };
+                    record.drive_index = drive_index as u8;
                     record.info.commit_id = issue_commit_id();
                     record.info.age_origin = AgeOrigin(record.info.age_origin.0.saturating_add(clock_offset));
                     state.import_record(&namespace, &record);

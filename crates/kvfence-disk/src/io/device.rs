@@ -3,11 +3,14 @@
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, IoSliceMut};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
+use rustix::fs::{FallocateFlags, IFlags, OFlags, fallocate, fcntl_setfl, ioctl_getflags, ioctl_setflags};
 use rustix::io::{preadv, pwrite, retry_on_intr};
+
+use super::cipher::fill_random;
+use crate::state::{FileId, FileState};
 
 /// Blocking I/O at offsets. Every offset, length and address is a multiple of
 /// [`SECTOR_BYTES`](crate::layout::SECTOR_BYTES). A short count is a failure.
@@ -41,13 +44,14 @@ pub enum OpenError {
 }
 
 /// The first bytes of the file. They keep a mistyped path from destroying another program's data.
+/// The [`FileId`] follows as 8 little-endian bytes, which are zero in a file of release 0.4.0.
 const MAGIC: &[u8] = b"kvfence disk file\n";
 /// The offset of the log in the file. It keeps the records aligned to the drive's stripes and erase blocks.
 pub const HEADER_BYTES: u64 = 1 << 20;
 
 /// A preallocated file that is locked against other processes and bypasses the page cache.
 #[derive(Debug)]
-pub struct DriveFile(File);
+pub struct DriveFile(File, FileState);
 
 impl DriveFile {
     /// Opens or creates the file, and allocates a header of 1 MiB and `log_bytes` for it. The records of an earlier
@@ -64,25 +68,39 @@ impl DriveFile {
             TryLockError::WouldBlock => OpenError::InUse(path.into()),
             TryLockError::Error(error) => to_open_error(error),
         })?;
-        if !claim_file(&file).map_err(to_open_error)? {
-            return Err(OpenError::ForeignFile(path.into()));
-        }
+        let file_state =
+            claim_file(&file).map_err(to_open_error)?.ok_or_else(|| OpenError::ForeignFile(path.into()))?;
         enable_direct_io(&file, path)?;
         let file_bytes = log_bytes.saturating_add(HEADER_BYTES);
         allocate_file(&file, file_bytes)
             .map_err(|error| OpenError::Allocate(path.into(), file_bytes, error))?;
-        Ok(Self(file))
+        Ok(Self(file, file_state))
+    }
+
+    /// Returns the argument for [`DiskState::set_file_state`](crate::state::DiskState::set_file_state).
+    pub fn get_state(&self) -> FileState {
+        self.1
     }
 }
 
-/// Marks an empty file, and returns whether the file has the mark.
-fn claim_file(file: &File) -> io::Result<bool> {
-    if file.metadata()?.len() == 0 {
-        file.write_all_at(MAGIC, 0)?;
+/// Marks an empty file, and gives an id to a marked one that has none. Returns `None` for a file without the mark.
+fn claim_file(file: &File) -> io::Result<Option<FileState>> {
+    let is_new = file.metadata()?.len() == 0;
+    let mut header = [0; MAGIC.len() + size_of::<FileId>()];
+    if is_new {
+        // With copy-on-write, as on Btrfs, overwrites need space besides the allocation. Others refuse the flag.
+        _ = ioctl_getflags(file).and_then(|flags| ioctl_setflags(file, flags | IFlags::NOCOW));
+        header[..MAGIC.len()].copy_from_slice(MAGIC);
+    } else if file.read_at(&mut header, 0)? < MAGIC.len() || !header.starts_with(MAGIC) {
+        return Ok(None);
+    }
+    if header[MAGIC.len()..].iter().all(|&byte| byte == 0) {
+        fill_random(&mut header[MAGIC.len()..]);
+        file.write_all_at(&header, 0)?;
         file.sync_data()?;
     }
-    let mut magic = [0; MAGIC.len()];
-    Ok(file.read_at(&mut magic, 0)? == MAGIC.len() && magic == MAGIC)
+    let id = FileId(u64::from_le_bytes(*header.last_chunk().expect("the header ends with the id")));
+    Ok(Some(FileState::Open { id, is_new }))
 }
 
 fn enable_direct_io(file: impl AsFd, path: &Path) -> Result<(), OpenError> {
@@ -90,13 +108,20 @@ fn enable_direct_io(file: impl AsFd, path: &Path) -> Result<(), OpenError> {
 }
 
 fn allocate_file(file: &File, file_bytes: u64) -> io::Result<()> {
-    let previous_bytes = file.metadata()?.len();
-    if let Err(error) = retry_on_intr(|| fallocate(file, FallocateFlags::empty(), 0, file_bytes)) {
+    let metadata = file.metadata()?;
+    let previous_bytes = metadata.len();
+    // XFS needs free space for a range even if the file already has it.
+    let has_holes = metadata.blocks() * 512 < previous_bytes;
+    let start = if has_holes { 0 } else { previous_bytes };
+    if start < file_bytes
+        && let Err(error) =
+            retry_on_intr(|| fallocate(file, FallocateFlags::empty(), start, file_bytes - start))
+    {
         // A failed allocation keeps the blocks that it got, which would leave the file system full.
         _ = file.set_len(previous_bytes);
         return Err(error.into());
     }
-    file.set_len(file_bytes)
+    if previous_bytes > file_bytes { file.set_len(file_bytes) } else { Ok(()) }
 }
 
 impl Device for DriveFile {
@@ -140,6 +165,27 @@ mod tests {
             message.starts_with("the file system of \"/mnt/disk\" does not support O_DIRECT"),
             "{message}"
         );
+    }
+
+    #[test]
+    fn allocated_file_is_not_allocated_again() {
+        let directory = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let path = directory.path().join("disk");
+        drop(DriveFile::open(&path, 1 << 20).unwrap());
+        // Like a full XFS volume, this descriptor refuses every allocation.
+        let file = File::open(&path).unwrap();
+        allocate_file(&file, HEADER_BYTES + (1 << 20)).unwrap();
+        allocate_file(&file, HEADER_BYTES + (2 << 20)).unwrap_err();
+    }
+
+    #[test]
+    fn file_without_an_id_gets_one_and_keeps_it() {
+        let directory = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let path = directory.path().join("disk");
+        std::fs::write(&path, [MAGIC, &[0; 4096]].concat()).unwrap();
+        let [first, second] = [(); 2].map(|()| DriveFile::open(&path, 1 << 20).unwrap().get_state());
+        assert!(matches!(first, FileState::Open { id: FileId(1..), is_new: false }), "{first:?}");
+        assert_eq!(first, second);
     }
 
     #[test]

@@ -99,16 +99,14 @@ impl<H: Host> DiskTier<H> {
         self.shared.run_maintenance(get_limits);
     }
 
-    /// Stops the writes for good, and makes the finished ones survive a reboot. Call it before a
-    /// [checkpoint](super::checkpoint). It blocks on the drives, so an exit must not wait for it without a timeout.
-    pub fn flush_drives(&self) {
+    /// Stops the writes for good, and makes a drive's finished ones survive a reboot. Call it for each drive at a
+    /// [checkpoint](super::checkpoint). It blocks on the drive, so an exit must not wait for it without a timeout.
+    pub fn flush_drive(&self, drive_index: usize) {
         self.lock().stop_writes();
-        for (drive_index, device) in self.devices.iter().enumerate() {
-            let is_healthy = self.lock().get_drive_health(drive_index) == DriveHealth::Healthy;
-            // A record that is lost does not verify, so one drive's error need not cost the others' records.
-            if is_healthy && let Err(error) = device.sync() {
-                tracing::warn!(drive_index, %error, "cannot flush a disk file");
-            }
+        let is_healthy = self.lock().get_drive_health(drive_index) == DriveHealth::Healthy;
+        // A record that is lost does not verify, so one drive's error need not cost the others' records.
+        if is_healthy && let Err(error) = self.devices[drive_index].sync() {
+            tracing::warn!(drive_index, %error, "cannot flush a disk file");
         }
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use serde::Serialize;
 
+use super::files::FileState;
+
 /// A drive is stalled while one of its calls has lasted this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A drive has failed after this many errors without a success between them.
@@ -24,7 +26,7 @@ pub enum DriveHealth {
     Healthy,
     /// See [`STALL_TIMEOUT`]. A paused process also causes this, so it ends when the call returns.
     Stalled,
-    /// See [`MAX_CONSECUTIVE_ERRORS`] and [`RETRY_DELAY`].
+    /// See [`MAX_CONSECUTIVE_ERRORS`] and [`RETRY_DELAY`]. A drive whose file is not open has also failed.
     Failed,
 }
 
@@ -36,6 +38,7 @@ pub(super) struct Call(u64);
 #[derive(Default)]
 pub(super) struct HealthMonitor {
     pub(super) health: DriveHealth,
+    pub(super) file_state: FileState,
     start_times: BTreeMap<u64, Timestamp>,
     last_call_number: u64,
     error_count: u32,
@@ -43,6 +46,12 @@ pub(super) struct HealthMonitor {
 }
 
 impl HealthMonitor {
+    /// The drive has had no call before, so the time does not matter.
+    pub(super) fn set_file_state(&mut self, file_state: FileState) {
+        self.file_state = file_state;
+        self.update(Timestamp::ZERO);
+    }
+
     pub(super) fn begin_call(&mut self, now: Timestamp) -> Call {
         self.last_call_number += 1;
         self.start_times.insert(self.last_call_number, now);
@@ -67,7 +76,7 @@ impl HealthMonitor {
 
     pub(super) fn update(&mut self, now: Timestamp) {
         let oldest_start = self.start_times.values().next();
-        self.health = if now < self.retry_at {
+        self.health = if now < self.retry_at || self.file_state == FileState::Closed {
             DriveHealth::Failed
         } else if oldest_start.is_some_and(|&start| now.duration_since(start) >= STALL_TIMEOUT) {
             DriveHealth::Stalled

@@ -51,7 +51,7 @@ pub(crate) struct LogSnapshot {
 pub(crate) struct RecordSnapshot {
     key: BlockKey,
     pub(crate) info: BlockInfo,
-    drive_index: u8,
+    pub(crate) drive_index: u8,
     offset: u64,
     last_use: u32,
     secret: RecordSecret,
@@ -143,15 +143,18 @@ impl DiskState {
         logs.map(|log| LogSnapshot { layout: log.layout, sequences: log.list_sequences() }).collect()
     }
 
-    /// Begins an import into a new state with the same layouts. The segments stay pinned while `import_records`
-    /// runs, and those without a record are freed afterwards.
+    /// Begins an import into a new state, at the `drive_indexes` from [`Self::match_drives`]. The segments stay pinned while
+    /// `import_records` runs, and those without a record are freed afterwards.
     pub(crate) fn import_logs<T>(
         &mut self,
         snapshots: &[LogSnapshot],
+        drive_indexes: &[Option<usize>],
         import_records: impl FnOnce(&mut Self) -> T,
     ) -> T {
         let mut pins = Vec::new();
-        for (drive_index, (drive, snapshot)) in self.drives.iter_mut().zip(snapshots).enumerate() {
+        for (snapshot, &drive_index) in snapshots.iter().zip(drive_indexes) {
+            let Some(drive_index) = drive_index else { continue };
+            let drive = &mut self.drives[drive_index];
             assert!(drive.log.sequence == 0 && drive.write_queue.length == 0, "the state is not new");
             drive.log = Log::new(snapshot.layout, &snapshot.sequences);
             for (segment_index, _) in (0..).zip(&snapshot.sequences).filter(|&(_, &sequence)| sequence > 0) {

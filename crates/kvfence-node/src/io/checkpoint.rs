@@ -2,15 +2,18 @@
 //!
 //! It has one byte with a length, that many with the epoch in the postcard encoding, and a
 //! [checkpoint](kvfence_disk::io::checkpoint) whose context is the epoch's last purge.
+//!
+//! Two drives get a copy, so that the fault of one does not cost the records of the others.
 
+use std::cmp::Reverse;
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use kvfence_core::message::CommitId;
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
@@ -18,16 +21,22 @@ use kvfence_disk::block::AgeOrigin;
 use kvfence_disk::io::checkpoint::{self, ImportedIndex};
 use kvfence_disk::io::{DiskTier, create_state};
 use kvfence_disk::shared_state::SharedState;
+use kvfence_disk::state::{DriveHealth, FileState};
 use kvfence_net::clock::read_clock;
-use tokio::sync::oneshot;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
 
+use crate::config::disk::DiskFile;
 use crate::io::disk::DiskHost;
+use crate::io::drives::FoundCheckpoint;
 use crate::state::node::NodeState;
 use crate::state::retention::{CheckpointContent, DiskLoss, Import, RetainedRecords};
 
 /// The longest time for which the checkpoint delays the exit.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 const BUFFER_BYTES: usize = 1 << 20;
+/// The length, the longest epoch and the name of the format.
+const MAX_PREFIX_BYTES: u64 = (1 + u8::MAX as usize + checkpoint::FORMAT_NAME.len()) as u64;
 
 /// Writes the records that are in `disk`, and stops its writes for good.
 pub fn encode_checkpoint(
@@ -61,7 +70,9 @@ pub fn decode_checkpoint(
     // The origin of the writer's clock, on this one.
     let reference =
         AgeOrigin::new(release.depositor_clock.duration_since(Timestamp::ZERO), release.requested_at);
-    let index = ImportedIndex::read(input, &release.key, create_state(config, now)?, reference, || {
+    let mut state = create_state(config, now)?;
+    state.copy_file_states(&disk.lock());
+    let index = ImportedIndex::read(input, &release.key, state, reference, || {
         last_serial += 1;
         CommitId(last_serial)
     })?;
@@ -69,7 +80,115 @@ pub fn decode_checkpoint(
     Ok(CheckpointContent { state: index.into_state(), applied_purge, last_serial })
 }
 
-/// The file beside the first drive's. That drive's lock covers it.
+/// The checkpoint's file beside each drive's, and the copies that the start has found.
+#[derive(Clone)]
+pub(crate) struct Checkpoints {
+    files: Vec<CheckpointFile>,
+    /// The newest first. A drive that was out of use at the last start can have an older checkpoint.
+    found_copies: Vec<CheckpointCopy>,
+    epoch: Result<Epoch, DiskLoss>,
+}
+
+/// A file that starts like a checkpoint.
+#[derive(Clone)]
+pub(crate) struct CheckpointCopy {
+    file: CheckpointFile,
+    epoch: Epoch,
+    modified_at: SystemTime,
+}
+
+impl Checkpoints {
+    pub(crate) fn new(disk_files: &[DiskFile], disk: &SharedState, found: Vec<FoundCheckpoint>) -> Self {
+        let is_damaged = found.iter().any(|result| matches!(result, Err(DiskLoss::BadCheckpoint)));
+        let mut found_copies = Vec::from_iter(found.into_iter().flatten());
+        found_copies.sort_by_key(|copy| Reverse(copy.modified_at));
+        let has_old_file = (0..disk_files.len())
+            .any(|index| matches!(disk.lock().get_file_state(index), FileState::Open { is_new: false, .. }));
+        let epoch = match found_copies.first() {
+            Some(copy) if has_old_file => Ok(copy.epoch),
+            None if is_damaged => Err(DiskLoss::BadCheckpoint),
+            _ => Err(DiskLoss::NoCheckpoint),
+        };
+        let files = disk_files.iter().map(|file| CheckpointFile::new(&file.path)).collect();
+        Self { files, found_copies, epoch }
+    }
+
+    /// Returns the epoch of the previous process's records.
+    pub(crate) fn get_epoch(&self) -> Result<Epoch, DiskLoss> {
+        self.epoch
+    }
+
+    /// Runs `import`, if the claim of `epoch` has had a release. Then deletes the copies, which the drives' next writes
+    /// outdate, unless the next epoch must repeat the claim.
+    pub(crate) fn finish_claim(&self, node: &NodeState, epoch: Epoch, import: Option<Import>) {
+        let read_copy = |file: &CheckpointFile, import| {
+            let disk = node.store_context().disk().context("the node has no disk")?;
+            let input = BufReader::with_capacity(BUFFER_BYTES, File::open(&file.0)?);
+            decode_checkpoint(disk, import, input, read_clock())
+        };
+        if let Some(import) = &import {
+            let mut files =
+                self.found_copies.iter().filter(|copy| copy.epoch == epoch).map(|copy| &copy.file);
+            node.import_disk(import, || {
+                files.find_map(|file| {
+                    read_copy(file, import).inspect_err(|error| file.log_error("read", error)).ok()
+                })
+            });
+        }
+        if self.epoch == Ok(epoch) && node.get_claimed_epoch() != Some(epoch) {
+            self.delete_found_copies();
+        }
+    }
+
+    /// Waits for no drive.
+    pub(crate) fn delete_found_copies(&self) {
+        for CheckpointCopy { file, .. } in &self.found_copies {
+            file.spawn_thread("delete", CheckpointFile::delete);
+        }
+    }
+
+    /// Writes the records that the node's last epoch has left, if any. It returns after [`WRITE_TIMEOUT`] at the latest.
+    pub(crate) async fn save_records(&self, node: &Arc<NodeState>, tier: DiskTier<DiskHost>) {
+        if let Some(records) = node.get_retained_records() {
+            self.write_copies(records, tier).await;
+        }
+    }
+
+    /// The first usable drive gets a copy, where release 0.4.0 reads it. So does the first other one that succeeds.
+    async fn write_copies(&self, records: RetainedRecords, tier: DiskTier<DiskHost>) {
+        let mut drive_indexes = Vec::from_iter(0..self.files.len());
+        drive_indexes.retain(|&index| tier.lock().get_file_state(index) != FileState::Closed);
+        let is_healthy = |index: &usize| tier.lock().get_drive_health(*index) == DriveHealth::Healthy;
+        if drive_indexes.iter().any(is_healthy) {
+            drive_indexes.retain(is_healthy);
+        }
+        let (tier, has_copies) = (Arc::new(tier), Arc::new([Mutex::new(false), Mutex::new(false)]));
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        for (rank, &drive_index) in drive_indexes.iter().enumerate() {
+            let (tier, has_copies, records, sender) =
+                (tier.clone(), has_copies.clone(), records.clone(), sender.clone());
+            self.files[drive_index].spawn_thread("write", move |file| {
+                tier.flush_drive(drive_index);
+                file.delete();
+                let mut has_copy = has_copies[rank.min(1)].lock();
+                *has_copy = *has_copy || file.save_records(tier.shared_state(), &records);
+                _ = sender.send(drive_index);
+            });
+        }
+        drop(sender);
+        let wait_for_drives = async {
+            while let Some(drive_index) = receiver.recv().await {
+                drive_indexes.retain(|&index| index != drive_index);
+            }
+        };
+        if tokio::time::timeout(WRITE_TIMEOUT, wait_for_drives).await.is_err() {
+            let error = anyhow::anyhow!("the drive did not finish in time");
+            drive_indexes.iter().for_each(|&index| self.files[index].log_error("write", &error));
+        }
+    }
+}
+
+/// The file beside a drive's. That drive's lock covers it.
 #[derive(Clone)]
 pub(crate) struct CheckpointFile(PathBuf);
 
@@ -80,68 +199,65 @@ impl CheckpointFile {
         Self(path.into())
     }
 
-    pub(crate) fn read_epoch(&self) -> Result<Epoch, DiskLoss> {
-        let epoch = match File::open(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Err(DiskLoss::NoCheckpoint),
-            file => file.map_err(Into::into).and_then(|mut file| decode_epoch(&mut file)),
+    pub(crate) fn read_epoch(&self) -> FoundCheckpoint {
+        let read_copy = |file: Option<File>| {
+            let Some(mut file) = file else { return Ok(None) };
+            let (modified_at, epoch) = (file.metadata()?.modified()?, decode_epoch(&mut file)?);
+            Ok(Some(CheckpointCopy { file: self.clone(), epoch, modified_at }))
         };
-        epoch.inspect_err(|error| self.log_error("read", error)).map_err(|_| DiskLoss::BadCheckpoint)
+        let copy =
+            self.open_own_file().and_then(read_copy).inspect_err(|error| self.log_error("read", error));
+        copy.map_err(|_| DiskLoss::BadCheckpoint)?.ok_or(DiskLoss::NoCheckpoint)
     }
 
-    /// Runs `import`, if the claim has had a release, and deletes the file. The drives' next writes outdate it.
-    pub(crate) fn finish_claim(&self, node: &NodeState, import: Option<Import>) {
-        let read_checkpoint = |import| {
-            let disk = node.store_context().disk().context("the node has no disk")?;
-            let input = BufReader::with_capacity(BUFFER_BYTES, File::open(&self.0)?);
-            decode_checkpoint(disk, import, input, read_clock())
+    /// Returns `None` if there is no file. Fails for one with another program's data. A crash can leave an empty one.
+    fn open_own_file(&self) -> anyhow::Result<Option<File>> {
+        const FOREIGN_FILE: &str =
+            "the path is not a kvfence checkpoint; move it, or choose another path for --disk";
+        let metadata = match self.0.symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            metadata => metadata?,
         };
-        if let Some(import) = &import {
-            node.import_disk(import, || {
-                read_checkpoint(import).inspect_err(|error| self.log_error("read", error)).ok()
-            });
-        }
-        self.delete();
+        ensure!(metadata.is_file(), FOREIGN_FILE);
+        let (mut file, mut start) = (File::open(&self.0)?, Vec::new());
+        Read::take(&file, MAX_PREFIX_BYTES).read_to_end(&mut start)?;
+        let has_magic = |&length: &u8| {
+            start.get(1 + usize::from(length)..).is_some_and(|rest| rest.starts_with(checkpoint::FORMAT_NAME))
+        };
+        ensure!(start.first().is_none_or(has_magic), FOREIGN_FILE);
+        file.rewind()?;
+        Ok(Some(file))
     }
 
+    /// Deletes the file, if it is a checkpoint.
     pub(crate) fn delete(&self) {
-        if let Err(error) = fs::remove_file(&self.0)
-            && error.kind() != ErrorKind::NotFound
-        {
-            self.log_error("delete", &error.into());
+        let delete_file = |file: Option<File>| Ok(file.map_or(Ok(()), |_| fs::remove_file(&self.0))?);
+        _ = self.open_own_file().and_then(delete_file).inspect_err(|error| self.log_error("delete", error));
+    }
+
+    fn spawn_thread(&self, operation: &str, run: impl FnOnce(&Self) + Send + 'static) {
+        let (file, thread) = (self.clone(), std::thread::Builder::new().name("kvfence-checkpoint".into()));
+        if let Err(error) = thread.spawn(move || run(&file)) {
+            self.log_error(operation, &error.into());
         }
     }
 
-    /// Writes the records that the node's last epoch has left, if any. It returns after [`WRITE_TIMEOUT`] at the latest.
-    pub(crate) async fn save_records(&self, node: &Arc<NodeState>, tier: DiskTier<DiskHost>) {
-        let Some((records, disk)) = node.get_retained_records().zip(node.store_context().disk().cloned())
-        else {
-            return;
-        };
-        let (file, started_at, (sender, receiver)) = (self.clone(), read_clock(), oneshot::channel());
-        let write_file = move || {
-            tier.flush_drives();
-            _ = sender.send(file.write_file(&disk, &records));
-        };
-        let wait_for_write = async {
-            std::thread::Builder::new().name("kvfence-checkpoint".into()).spawn(write_file)?;
-            tokio::time::timeout(WRITE_TIMEOUT, receiver)
-                .await
-                .context("the drive did not finish in time")??
-        };
-        match wait_for_write.await {
-            Ok(()) => {
-                let elapsed = read_clock().duration_since(started_at);
-                tracing::info!(path = ?self.0, ?elapsed, "wrote the checkpoint of the disk");
-            }
-            Err(error) => self.log_error("write", &error),
+    /// Returns whether it has written the file.
+    fn save_records(&self, disk: &SharedState, records: &RetainedRecords) -> bool {
+        let (started_at, result) = (read_clock(), self.write_file(disk, records));
+        let elapsed = read_clock().duration_since(started_at);
+        match &result {
+            Ok(()) => tracing::info!(path = ?self.0, ?elapsed, "wrote the checkpoint of the disk"),
+            Err(error) => self.log_error("write", error),
         }
+        result.is_ok()
     }
 
     /// An incomplete file fails its authentication, so this needs no rename.
     fn write_file(&self, disk: &SharedState, records: &RetainedRecords) -> anyhow::Result<()> {
-        self.delete();
         let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&self.0)?;
-        encode_checkpoint(disk, records, BufWriter::with_capacity(BUFFER_BYTES, &file))?;
+        encode_checkpoint(disk, records, BufWriter::with_capacity(BUFFER_BYTES, &file))
+            .inspect_err(|_| _ = fs::remove_file(&self.0))?;
         file.sync_all()?;
         let path = std::path::absolute(&self.0)?;
         Ok(File::open(path.parent().ok_or(io::Error::from(ErrorKind::NotFound))?)?.sync_all()?)
@@ -151,3 +267,6 @@ impl CheckpointFile {
         tracing::warn!(path = ?self.0, error = format!("{error:#}"), "cannot {operation} the checkpoint of the disk");
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,22 +8,23 @@ use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{BlockName, TenantLimits};
 use kvfence_disk::completion::ReadCompletion;
-use kvfence_disk::io::{Device, DiskTier, DriveFile, Host, PinnedBlock, ReadBuffer, create_state};
+use kvfence_disk::io::{DiskTier, Host, PinnedBlock, ReadBuffer, create_state};
 use kvfence_disk::shared_state::SharedState;
 use kvfence_disk::state::{DriveHealth, ReadFailure, WaiterId};
 use kvfence_net::clock::read_clock;
 
 use crate::arena::{Allocation, check_available_memory};
 use crate::config::disk::DiskOptions;
+use crate::io::checkpoint::Checkpoints;
+use crate::io::drives::{Devices, open_drives};
 use crate::state::node::NodeState;
 use crate::state::store::{CommittedBlock, MAINTENANCE_INTERVAL};
 
-/// The open files and the empty index of a tier whose threads have not started.
+/// The drives and the empty index of a tier whose threads have not started.
 pub(crate) struct OpenDisk {
     pub(crate) state: Arc<SharedState>,
-    pub(crate) devices: Vec<Arc<dyn Device>>,
-    /// Whether a file was missing or empty, and so has none of a checkpoint's records.
-    pub(crate) has_new_file: bool,
+    pub(crate) devices: Devices,
+    pub(crate) checkpoints: Checkpoints,
 }
 
 impl OpenDisk {
@@ -33,20 +34,16 @@ impl OpenDisk {
         check_available_memory(ByteSize(memory.0.saturating_add(config.index_bytes))).with_context(|| {
             format!("cannot hold --memory {memory} and --disk-index-memory {}", ByteSize(config.index_bytes))
         })?;
-        let has_new_file =
-            options.disk.iter().any(|file| !file.path.metadata().is_ok_and(|data| data.len() > 0));
-        let mut devices = Vec::<Arc<dyn Device>>::new();
-        for (drive_index, (file, layout)) in options.disk.iter().zip(&config.drives).enumerate() {
-            devices.push(Arc::new(DriveFile::open(&file.path, layout.count_bytes())?));
-            tracing::info!(drive_index, path = ?file.path, capacity_bytes = layout.count_bytes(), max_record_bytes = layout.segment_bytes, "opened a disk file");
-        }
-        Ok(Some(Self { state: create_state(config, read_clock())?.into(), devices, has_new_file }))
+        let state = create_state(config, read_clock())?.into();
+        let (devices, found) = open_drives(&options.disk, &state)?;
+        Ok(Some(Self { checkpoints: Checkpoints::new(&options.disk, &state, found), state, devices }))
     }
 
     /// Starts the threads. Dropping the result overwrites every key, and waits for none of them.
     pub(crate) fn start(self, node: &Arc<NodeState>) -> anyhow::Result<DiskTier<DiskHost>> {
         let (state, weak_node) = (self.state.clone(), Arc::downgrade(node));
-        let mut health = vec![DriveHealth::Healthy; self.devices.len()];
+        let mut health =
+            Vec::from_iter((0..self.devices.len()).map(|index| state.lock().get_drive_health(index)));
         // A large purge takes seconds here, which must not delay the erasure of memory.
         let run_maintenance = move || {
             while weak_node.upgrade().map(|node| node.run_disk_maintenance(read_clock())).is_some() {

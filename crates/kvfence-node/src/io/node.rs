@@ -16,7 +16,7 @@ use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use crate::io::checkpoint::CheckpointFile;
+use crate::io::checkpoint::Checkpoints;
 use crate::io::watchdog::Watchdog;
 use crate::state::node::NodeState;
 use crate::state::store::{MAINTENANCE_INTERVAL, Policies, StoreContext};
@@ -41,7 +41,7 @@ pub(crate) struct Node {
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
     /// Set if the node has a disk.
-    checkpoint: OnceLock<CheckpointFile>,
+    checkpoint: OnceLock<Checkpoints>,
 }
 
 impl Node {
@@ -119,7 +119,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn attach_checkpoint(&self, checkpoint: CheckpointFile) {
+    pub(crate) fn attach_checkpoint(&self, checkpoint: Checkpoints) {
         self.checkpoint.get_or_init(|| checkpoint);
     }
 
@@ -257,7 +257,7 @@ impl NodeHooks for Node {
         let import = self.state.finish_claim(epoch, result, read_clock());
         let (state, Some(checkpoint)) = (self.state.clone(), self.checkpoint.get().cloned()) else { return };
         let thread = std::thread::Builder::new().name("kvfence-import".into());
-        if let Err(error) = thread.spawn(move || checkpoint.finish_claim(&state, import)) {
+        if let Err(error) = thread.spawn(move || checkpoint.finish_claim(&state, epoch, import)) {
             tracing::warn!(%error, "cannot start the import of the disk");
         }
     }

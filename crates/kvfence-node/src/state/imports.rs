@@ -8,7 +8,7 @@ use kvfence_core::time::Timestamp;
 
 use crate::state::node::NodeState;
 use crate::state::retention::{
-    CheckpointContent, DiskLoss, Import, ImportHistory, RetainedRecords, Retention,
+    CheckpointContent, DiskLoss, Import, ImportHistory, Pending, RetainedRecords, Retention,
 };
 use crate::state::store::{BlockStore, DiskOrigin};
 
@@ -60,10 +60,8 @@ impl NodeState {
                 retention.set_pending(origin.epoch, Some(RetainedRecords { origin, key }), now);
             }
             (Some(_), None) => self.discard_records(retention, DiskLoss::Disabled),
-            (None, _) if retention.pending.as_ref().is_some_and(|pending| pending.claimant.is_some()) => {
-                self.discard_records(retention, DiskLoss::EpochEnded);
-            }
-            (None, _) => {}
+            // A release is valid only in its epoch, so the next one claims the records again.
+            (None, _) => retention.pending.iter_mut().for_each(|pending| pending.claimant = None),
         }
     }
 
@@ -81,7 +79,7 @@ impl NodeState {
             .filter(|pending| pending.epoch == epoch && pending.claimant.is_none())?;
         let loss = match result {
             Ok(release) if pending.retained.as_ref().is_none_or(|retained| retained.key == release.key) => {
-                (pending.claimant, pending.erase_at) = (Some(claimant), now + IMPORT_TIMEOUT);
+                pending.claimant = Some((claimant, now + IMPORT_TIMEOUT));
                 return Some(Import {
                     claimant,
                     epoch,
@@ -113,7 +111,8 @@ impl NodeState {
         let mut state = disk.lock();
         drop(retention);
         let origin = match content.flatten() {
-            Some(CheckpointContent { state: imported, applied_purge, last_serial }) => {
+            Some(CheckpointContent { state: mut imported, applied_purge, last_serial }) => {
+                imported.copy_file_states(&state);
                 *state = imported;
                 Some(DiskOrigin { epoch: import.epoch, applied_purge, last_serial })
             }
@@ -131,7 +130,7 @@ impl NodeState {
     fn attach_records(&self, import: &Import, origin: Option<DiskOrigin>) -> bool {
         let mut retention = self.retention().lock();
         let Some(store) = retention.find_pending(import).and_then(|_| self.get_store()) else { return false };
-        assert_eq!(store.epoch(), import.claimant, "the end of an epoch discards its import");
+        assert_eq!(store.epoch(), import.claimant, "the end of an epoch cancels its import");
         let result = origin.ok_or(DiskLoss::BadCheckpoint);
         match result.and_then(|origin| store.import_disk(origin).ok_or(DiskLoss::PurgeLogGap)) {
             Ok(block_count) => {
@@ -152,7 +151,8 @@ impl NodeState {
 
     pub(super) fn erase_old_records(&self, now: Timestamp) {
         let mut retention = self.retention().lock();
-        if retention.pending.as_ref().is_some_and(|pending| now >= pending.erase_at) {
+        let get_deadline = |pending: &Pending| pending.claimant.map_or(pending.erase_at, |(_, time)| time);
+        if retention.pending.as_ref().is_some_and(|pending| now >= get_deadline(pending)) {
             self.discard_records(&mut retention, DiskLoss::Timeout);
         }
     }

@@ -26,12 +26,10 @@ pub enum DiskLoss {
     OtherGeneration,
     /// No peer has the key.
     NoKey,
-    /// The release or the import took too long, or the node had no epoch for `--restart-timeout`.
+    /// The import took too long, or the node got no release within `--restart-timeout`.
     Timeout,
     /// The purge log does not continue the one that the records have seen.
     PurgeLogGap,
-    /// The new epoch ended during the import.
-    EpochEnded,
 }
 
 impl DiskLoss {
@@ -45,7 +43,6 @@ impl DiskLoss {
             Self::NoKey => "no_key",
             Self::Timeout => "timeout",
             Self::PurgeLogGap => "purge_log_gap",
-            Self::EpochEnded => "epoch_ended",
         }
     }
 }
@@ -55,7 +52,6 @@ impl From<ClaimError> for DiskLoss {
         match error {
             ClaimError::OtherGeneration => Self::OtherGeneration,
             ClaimError::NoKey => Self::NoKey,
-            ClaimError::Timeout => Self::Timeout,
         }
     }
 }
@@ -86,8 +82,9 @@ pub(super) struct Pending {
     pub(super) epoch: Epoch,
     /// `None` if the records are in a checkpoint.
     pub(super) retained: Option<RetainedRecords>,
-    /// The epoch that has got the release.
-    pub(super) claimant: Option<Epoch>,
+    /// The current epoch, if it has got the release, and the deadline of its import.
+    pub(super) claimant: Option<(Epoch, Timestamp)>,
+    /// The deadline of a release.
     pub(super) erase_at: Timestamp,
 }
 
@@ -133,6 +130,8 @@ impl Retention {
     }
 
     pub(super) fn find_pending(&self, import: &Import) -> Option<&Pending> {
-        self.pending.as_ref().filter(|pending| pending.claimant == Some(import.claimant))
+        self.pending
+            .as_ref()
+            .filter(|pending| pending.claimant.is_some_and(|(epoch, _)| epoch == import.claimant))
     }
 }

@@ -6,9 +6,11 @@ use std::process::Command;
 use std::time::Instant;
 
 use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::ring::MemberState;
 use kvfence_net::{ClientSecurity, HandshakeRefusal, NetError, connect};
 
-use crate::support::{EXECUTABLE, TIMEOUT, create_command, spawn_server, start_cluster};
+use crate::max_age::NodeConnection;
+use crate::support::*;
 
 const IDLE_SOCKET_COUNT: usize = 200;
 
@@ -42,12 +44,27 @@ fn excess_connection_is_refused_by_name_and_open_ones_keep_working() {
 
 #[test]
 fn node_at_its_connection_limit_gets_the_address_checks_that_its_join_needs() {
-    let cluster = start_cluster(1);
-    // Every connection is above this limit.
-    let mut command = create_command("node --name a --listen 127.0.0.1:0 --memory 16MiB --max-connections 0");
-    command.args(["--threads", "1", "--membership", &cluster.membership_url]);
-    let (_process, announcement) = spawn_server(command);
-    assert_eq!(announcement["name"], "a", "a node announces itself after most of its peers have reached it");
+    let mut cluster = start_cluster_with_flags(1, "--max-connections=1");
+    let (runtime, security) = (tokio::runtime::Runtime::new().unwrap(), ClientSecurity::default());
+    let mut connection = None;
+    wait_until("a client has the only connection", || {
+        connection = runtime.block_on(connect(&cluster.nodes[0].address, &security)).ok();
+        connection.is_some()
+    });
+    let mut command = create_command("node --name peer --listen 127.0.0.1:0 --memory 16MiB --threads 1");
+    command.args([SHORT_MEMBER_TIMEOUT, "--membership", &cluster.membership_url]);
+    let (_peer, announcement) = spawn_server(command);
+    let is_active = || {
+        let address = announcement["address"].as_str().unwrap();
+        let Reply::Ring { ring, .. } = NodeConnection::open(address).call(Request::GetRing) else {
+            panic!("the peer has no ring")
+        };
+        ring.members.iter().any(|member| &*member.name == "cache-0" && member.state == MemberState::Active)
+    };
+    cluster.pause_node(0).unwrap();
+    wait_until("the node is removed", || !is_active());
+    cluster.resume_node(0).unwrap();
+    wait_until("the node has joined again", is_active);
 }
 
 /// Calls `check` with the admin address of a node that has `descriptor_limit`.

@@ -1,6 +1,7 @@
 //! Nodes with real disk files.
 
 use std::fs::OpenOptions;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
@@ -37,6 +38,10 @@ fn create_chain(tenant: &str, number: u32) -> (KeyChain, Vec<u8>) {
     (identity.derive_keys(&[number; CHAIN_BLOCKS * 256]).unwrap(), content)
 }
 
+fn connect_client(cluster: &LocalCluster) -> Client {
+    create_client(ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(cluster.get_seeds()) })
+}
+
 impl Fixture {
     fn start(node_count: usize, flags: &str) -> Self {
         let directory = create_directory();
@@ -47,10 +52,7 @@ impl Fixture {
             ..config
         };
         let cluster = LocalCluster::start(config).unwrap();
-        let client = create_client(ClientConfig {
-            host_cache_bytes: Some(0),
-            ..ClientConfig::new(cluster.get_seeds())
-        });
+        let client = connect_client(&cluster);
         Self { cluster, client, directory }
     }
 
@@ -255,6 +257,112 @@ fn checkpoint_of_a_deleted_disk_file_is_not_imported() {
     assert!(fixture.get_checkpoint_path().is_file());
     std::fs::remove_file(fixture.get_disk_path()).unwrap();
     assert_eq!(fixture.start_node(), "no_checkpoint");
+}
+
+impl Fixture {
+    /// Returns two filled nodes, of which the first has the drives `a`, `b` and `c`.
+    fn start_with_three_drives() -> Self {
+        let mut fixture = Self::start(2, "--drain-timeout=0s");
+        fixture.stop_node();
+        for name in ["a", "b", "c"] {
+            std::fs::create_dir(fixture.directory.path().join(name)).unwrap();
+        }
+        fixture.cluster.nodes[0].spec.arguments.push("--weight=10000".into());
+        fixture.start_with_drives(["a", "b", "c"]);
+        // A client that still avoids the restarted node would leave duplicates on its peer.
+        fixture.client = connect_client(&fixture.cluster);
+        fixture.store_chains("acme", 0..CHAIN_COUNT);
+        fixture.store_chains("other", 0..2 * CHAIN_COUNT);
+        fixture
+    }
+
+    fn get_drive_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name).join("blocks")
+    }
+
+    fn start_with_drives(&mut self, names: [&str; 3]) -> String {
+        let flags = names.map(|name| format!("--disk={}:64MiB", self.get_drive_path(name).display()));
+        let arguments = &mut self.cluster.nodes[0].spec.arguments;
+        arguments.retain(|argument| !argument.starts_with("--disk="));
+        arguments.extend(flags);
+        self.start_node()
+    }
+
+    fn list_drive_health(&self) -> Vec<Value> {
+        let status = self.list_statuses().remove(0);
+        status["disk"]["drives"].as_array().unwrap().iter().map(|drive| drive["is_healthy"].clone()).collect()
+    }
+
+    /// Restarts the first node around `change_drives`. It must keep some records, and none that is unreadable.
+    fn expect_loss_of_one_drive<T>(&mut self, change_drives: impl FnOnce(&Self) -> T) -> T {
+        let record_count = self.list_statuses()[0]["disk"]["block_count"].as_u64().unwrap();
+        self.stop_node();
+        let result = change_drives(self);
+        assert_eq!(self.start_node(), "kept");
+        let kept_count = self.sum_field("/disk/imported_blocks");
+        assert!((1..record_count).contains(&kept_count), "{kept_count} of {record_count} records are kept");
+        self.client = connect_client(&self.cluster);
+        assert!(self.count_hits("acme") + self.count_hits("other") > 0);
+        assert_eq!(self.sum_field("/disk/read_error_count"), 0);
+        result
+    }
+
+    fn wait_for_healthy_drives(&self) {
+        wait_until("all drives are in use", || self.list_drive_health() == [true; 3]);
+    }
+}
+
+#[test]
+fn reordered_drives_keep_their_blocks_and_a_replaced_one_loses_only_its_own() {
+    let mut fixture = Fixture::start_with_three_drives();
+    fixture.stop_node();
+    assert_eq!(fixture.start_with_drives(["c", "a", "b"]), "kept");
+    wait_until("the client finds all blocks", || fixture.count_hits("acme") == BLOCK_COUNT);
+    assert_eq!(fixture.sum_field("/disk/read_error_count"), 0);
+    // A start that failed has left the new file.
+    fixture.expect_loss_of_one_drive(|fixture| {
+        std::fs::write(fixture.get_drive_path("a"), "kvfence disk file\n").unwrap();
+    });
+    fixture.wait_for_healthy_drives();
+}
+
+#[test]
+fn node_starts_without_a_missing_drive_and_uses_it_once_it_is_mounted() {
+    let mut fixture = Fixture::start_with_three_drives();
+    let [mounted, unmounted] = ["a", "unmounted"].map(|name| fixture.directory.path().join(name));
+    fixture.expect_loss_of_one_drive(|_| std::fs::rename(&mounted, &unmounted).unwrap());
+    assert_eq!(fixture.list_drive_health(), [false, true, true]);
+    std::fs::rename(unmounted, mounted).unwrap();
+    fixture.wait_for_healthy_drives();
+}
+
+#[test]
+#[allow(unsafe_code, reason = "rustix has no file leases")]
+fn node_starts_without_a_drive_that_hangs() {
+    let mut fixture = Fixture::start_with_three_drives();
+    // A file lease blocks the node's `open` for 45 s, or until it is closed.
+    let leased_file = fixture.expect_loss_of_one_drive(|fixture| {
+        const F_SETSIG: libc::c_int = 10;
+        let file = std::fs::File::open(fixture.get_drive_path("a")).unwrap();
+        for (command, argument) in [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK)] {
+            // SAFETY: Both commands take an integer, and the descriptor is open.
+            assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), command, argument) }, 0);
+        }
+        file
+    });
+    assert_eq!(fixture.list_drive_health(), [false, true, true]);
+    drop(leased_file);
+    fixture.wait_for_healthy_drives();
+}
+
+#[test]
+fn foreign_file_at_a_checkpoints_path_stays_and_another_drive_has_the_checkpoint() {
+    let mut fixture = Fixture::start_with_three_drives();
+    let path = write_file(&fixture.directory.path().join("a"), "blocks.checkpoint", "valuable");
+    fixture.stop_node();
+    assert_eq!(fixture.start_node(), "kept");
+    wait_until("the client finds all blocks", || fixture.count_hits("acme") == BLOCK_COUNT);
+    assert_eq!(std::fs::read_to_string(path).unwrap(), "valuable");
 }
 
 #[test]

@@ -8,8 +8,8 @@ use crate::lease::Lease;
 use crate::membership::records::{KEY_PREFIX, build_new_cluster_transaction};
 use crate::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, TransactionResult};
 use crate::membership::{
-    Config, Fingerprint, Machine, Output, PurgeError, PurgeHistory, Statistics, Timing, exceeds_key_limit,
-    read_rings,
+    ClaimError, Config, Fingerprint, Machine, Output, PurgeError, PurgeHistory, Release, Statistics, Timing,
+    exceeds_key_limit, read_rings,
 };
 use crate::purge::{PurgeReply, PurgeRequest};
 use crate::ring::{Epoch, Generation, MemberState, Ring, RingVersion, RunLayout};
@@ -38,6 +38,7 @@ pub struct Node {
     pub history: Arc<PurgeHistory>,
     pub linked_fingerprints: Vec<Fingerprint>,
     pub answers: VecDeque<Result<PurgeReply, PurgeError>>,
+    pub claim_result: Option<Result<Release, ClaimError>>,
     transaction: Option<Transaction>,
     delayed_result: Option<(Timestamp, TransactionResult)>,
     poll_at: Timestamp,
@@ -119,6 +120,7 @@ impl Cluster {
             history: Arc::default(),
             linked_fingerprints: Vec::new(),
             answers: VecDeque::new(),
+            claim_result: None,
             transaction: None,
             poll_at: self.now,
         }
@@ -248,8 +250,11 @@ impl Cluster {
                 Output::EndEpoch
                 | Output::ReportUnreachable(_)
                 | Output::ReportSecondRing(_)
-                | Output::SetRestartKey(_)
-                | Output::FinishClaim(..) => {}
+                | Output::SetRestartKey(_) => {}
+                Output::FinishClaim(_, result) => {
+                    node.machine.set_claimed_epoch(None);
+                    node.claim_result = Some(result);
+                }
             }
         }
     }

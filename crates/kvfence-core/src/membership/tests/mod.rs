@@ -9,6 +9,7 @@ mod missing_removers;
 mod outages;
 mod partial_outages;
 mod purges;
+mod restart_keys;
 mod restores;
 mod second_rings;
 mod secrets;

@@ -25,11 +25,18 @@ impl Member {
     /// Erases the keys, and starts the requests, that are due.
     pub(super) fn poll_restart_keys(&mut self, process: &mut Process, now: Timestamp) {
         let (cache, timing) = (&self.view.cache, process.config.timing);
-        self.held_keys.erase_old_keys(|name| cache.find_member(name).map(|member| member.epoch), now);
+        self.held_keys.erase_old_keys(|name| cache.find_member(name), now);
         self.claim.take_if(|claim| Some(claim.epoch) != process.claimed_epoch);
         let Some(epoch) = process.claimed_epoch else { return };
-        let claim = self.claim.get_or_insert_with(|| Claim::new(epoch, &timing, now));
-        match claim.plan_round(self.epoch, &self.view.neighbors.successors, &timing, now) {
+        let claim = self.claim.get_or_insert_with(|| Claim::new(epoch, now));
+        let is_reachable = process.own_address.is_reached_by_most(&self.view.neighbors.successors);
+        match claim.plan_round(
+            (&process.config.name, self.epoch),
+            cache.get_ring(),
+            is_reachable,
+            &timing,
+            now,
+        ) {
             Ok(calls) => process.outputs.extend(calls.into_iter().map(Output::CallPeer)),
             Err(error) => process.outputs.push_back(Output::FinishClaim(epoch, Err(error))),
         }

@@ -1,0 +1,98 @@
+use std::io::IoSliceMut;
+
+use bytesize::ByteSize;
+use kvfence_core::membership::{Release, RestartKey};
+use kvfence_disk::io::Device;
+use tempfile::TempDir;
+
+use super::*;
+use crate::config::disk::DiskOptions;
+use crate::io::disk::OpenDisk;
+use crate::state::store::{DiskOrigin, Policies};
+use crate::test_support::{EPOCH, MIB, create_context};
+
+/// A drive whose calls never return.
+struct HungDevice;
+
+impl Device for HungDevice {
+    fn read_at(&self, _: &mut [IoSliceMut], _: u64) -> io::Result<usize> {
+        self.sync().map(|()| 0)
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+        self.sync().map(|()| 0)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        loop {
+            std::thread::park();
+        }
+    }
+}
+
+/// `/tmp` may lack `O_DIRECT`.
+fn create_directory() -> TempDir {
+    tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap()
+}
+
+fn open_node(directory: &TempDir) -> (OpenDisk, Arc<NodeState>) {
+    let disk = ["a", "b"].map(|name| DiskFile { path: directory.path().join(name), size: ByteSize::mib(2) });
+    let options = DiskOptions { disk: disk.into(), ..DiskOptions::default() };
+    let disk = OpenDisk::open(&options, ByteSize::mib(16)).unwrap().unwrap();
+    let node =
+        NodeState::new(create_context(2 * MIB, Policies::default()).with_disk(disk.state.clone()), 1, None);
+    (disk, node)
+}
+
+fn create_records() -> RetainedRecords {
+    let origin = DiskOrigin { epoch: EPOCH, applied_purge: Default::default(), last_serial: 0 };
+    RetainedRecords { origin, key: RestartKey([1; 32].into()) }
+}
+
+#[tokio::test]
+async fn drive_that_hangs_in_its_flush_does_not_prevent_the_other_drives_copy() {
+    for hung_index in 0..2 {
+        let directory = create_directory();
+        let (mut disk, node) = open_node(&directory);
+        disk.devices[hung_index] = Arc::new(HungDevice);
+        let checkpoints = disk.checkpoints.clone();
+        let wait_for_copy = async {
+            while checkpoints.files[1 - hung_index].read_epoch().is_err() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            () = checkpoints.write_copies(create_records(), disk.start(&node).unwrap()) => {
+                panic!("the write has timed out without a copy; hung_index is {hung_index}")
+            }
+            () = wait_for_copy => {}
+        }
+    }
+}
+
+#[test]
+fn epoch_that_ends_during_its_import_leaves_the_checkpoint_to_the_next_one() {
+    let directory = create_directory();
+    let (disk, node) = open_node(&directory);
+    // These files are new, so no checkpoint matches them until they are reopened.
+    (0..2).for_each(|index| disk.state.lock().set_file_state(index, FileState::Unidentified));
+    let files = disk.checkpoints.files;
+    assert!(files.iter().all(|file| file.save_records(&disk.state, &create_records())));
+    let found_copies = Vec::from_iter(files.iter().map(|file| file.read_epoch().unwrap()));
+    // The second copy replaces an incomplete first one.
+    File::options().write(true).open(&files[0].0).unwrap().set_len(100).unwrap();
+    let checkpoints = Checkpoints { files, found_copies, epoch: Ok(EPOCH) };
+    let now = read_clock();
+    node.start_retention(Duration::from_secs(900), Ok(EPOCH), now);
+    let claim_in_epoch = |revision| {
+        node.begin_epoch(Epoch { revision, ..EPOCH }, Arc::default());
+        let release = Release { key: create_records().key, requested_at: now, depositor_clock: now };
+        node.finish_claim(EPOCH, Ok(release), now)
+    };
+    let import = claim_in_epoch(2);
+    _ = node.end_epoch(now);
+    checkpoints.finish_claim(&node, EPOCH, import);
+    assert_eq!(node.get_import_history().last_outcome, "pending");
+    checkpoints.finish_claim(&node, EPOCH, claim_in_epoch(3));
+    assert_eq!(node.get_import_history().last_outcome, "kept");
+}
