@@ -6,7 +6,18 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use kvfence_client::{Client, ClientConfig, Identity, KeyChain, Reason};
+use kvfence_core::credential::Claims;
+use kvfence_core::membership::{PeerReply, PeerRequest};
+use kvfence_core::message::{CommitId, Reply, Request, Response};
+use kvfence_core::ring::Epoch;
+use kvfence_core::time::Timestamp;
+use kvfence_disk::block::AgeOrigin;
+use kvfence_disk::io::checkpoint::{CheckpointError, ImportedIndex};
+use kvfence_disk::io::{HEADER_BYTES, create_state};
+use kvfence_disk::layout::DriveLayout;
+use kvfence_disk::state::Config;
 use kvfence_local::{ClusterConfig, LocalCluster, fetch_page};
+use kvfence_net::{ClientSecurity, connect};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -373,6 +384,59 @@ fn no_key_outlasts_the_restart_timeout() {
         assert_eq!(fixture.get_checkpoint_path().exists(), expected == "no_key");
         std::thread::sleep(kvfence_node::parse_duration(timeout).unwrap_or_default());
         assert_eq!(fixture.start_node(), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the second signal has prevented the checkpoint")]
+fn second_signal_during_a_drain_keeps_the_disk() {
+    let mut fixture = Fixture::start(2, "");
+    fixture.store_chains("acme", 0..CHAIN_COUNT);
+    // Without the store, the first signal cannot end the process before the second one arrives.
+    fixture.cluster.get_coordinator_process().unwrap().pause().unwrap();
+    let process = &mut fixture.cluster.nodes[0].process;
+    wait_until("the node has exited", || {
+        process.request_termination().unwrap();
+        process.get_exit_status().unwrap().is_some()
+    });
+    assert!(fixture.get_checkpoint_path().is_file(), "the second signal has prevented the checkpoint");
+}
+
+#[test]
+#[should_panic(expected = "the deposited key opens the checkpoint without the secret")]
+fn deposited_key_is_wrapped_under_the_secret() {
+    let directory = create_directory();
+    let secret_file = write_file(directory.path(), "secret", "a-secret-that-only-this-test-uses");
+    let secrets = kvfence_node::read_secrets(secret_file.as_ref()).unwrap();
+    let token = Some(secrets.derive_token(Claims::UNRESTRICTED));
+    let mut cluster = LocalCluster::start(ClusterConfig {
+        secret_file: Some(secret_file.into()),
+        disk: Some((directory.path().into(), 64 * MIB)),
+        ..create_cluster_config(1, "")
+    })
+    .unwrap();
+    let client =
+        create_client(ClientConfig { token: token.clone(), ..ClientConfig::new(cluster.get_seeds()) });
+    assert!(store_blocks(&client, &derive_keys("acme", "v1")) > 0);
+    let reply = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let security = ClientSecurity { token, ..ClientSecurity::default() };
+        let mut connection = connect(&cluster.nodes[0].address, &security).await.unwrap();
+        let mut call = async |request| connection.call::<Response>(&request).await.unwrap().reply;
+        let Reply::Ring { ring, .. } = call(Request::GetRing).await else { panic!("the node has no ring") };
+        let Epoch { generation, incarnation, .. } = ring.members[0].epoch;
+        call(Request::Peer(PeerRequest::CheckAddress { incarnation, checker: 1, generation })).await
+    });
+    let Reply::Peer(PeerReply::Reached { deposit: Some(deposit), .. }) = reply else { panic!("{reply:?}") };
+    let key = serde_json::from_value(serde_json::to_value(deposit).unwrap()["key"].take()).unwrap();
+    assert!(cluster.terminate_node(0).unwrap().success());
+
+    let mut file = std::fs::File::open(directory.path().join("cache-0.disk.checkpoint")).unwrap();
+    kvfence_node::decode_epoch(&mut file).unwrap();
+    let config = Config::new(vec![DriveLayout::from_size(64 * MIB - HEADER_BYTES)], 64 * MIB, 0);
+    let state = create_state(config, Timestamp::ZERO).unwrap();
+    match ImportedIndex::read(file, &key, state, AgeOrigin(0), || CommitId(0)) {
+        Ok(_) => panic!("the deposited key opens the checkpoint without the secret"),
+        Err(error) => assert!(matches!(error, CheckpointError::NotAuthentic), "{error}"),
     }
 }
 
