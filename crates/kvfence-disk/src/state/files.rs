@@ -1,36 +1,8 @@
-//! Which file each drive has, and which drives of a checkpoint those are.
-
-use serde::{Deserialize, Serialize};
+//! Matches the drives' files with those of a checkpoint.
 
 use super::disk_state::DiskState;
+use super::file_state::{FileId, FileState};
 use super::listing::LogSnapshot;
-
-/// The random number in a file's header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileId(pub u64);
-
-/// What the driver has reported about a drive's file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum FileState {
-    /// The drive is usable, and only its index identifies it.
-    #[default]
-    Unidentified,
-    /// The file is not open, so the drive is [failed](super::DriveHealth::Failed).
-    Closed,
-    /// The file is open.
-    Open {
-        /// The id in its header.
-        id: FileId,
-        /// Whether it was missing or empty, and so has no record of a checkpoint.
-        is_new: bool,
-    },
-}
-
-impl FileState {
-    fn get_id(self) -> Option<FileId> {
-        if let Self::Open { id, .. } = self { Some(id) } else { None }
-    }
-}
 
 impl DiskState {
     /// Returns the value of the last [`Self::set_file_state`].

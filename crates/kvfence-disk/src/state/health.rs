@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use serde::Serialize;
 
-use super::files::FileState;
+use super::file_state::FileState;
 
 /// A drive is stalled while one of its calls has lasted this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);

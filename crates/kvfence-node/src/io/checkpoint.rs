@@ -19,7 +19,7 @@ use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::AgeOrigin;
 use kvfence_disk::io::checkpoint::{self, ImportedIndex};
-use kvfence_disk::io::{DiskTier, create_state};
+use kvfence_disk::io::{DiskTier, Host, create_state};
 use kvfence_disk::shared_state::SharedState;
 use kvfence_disk::state::{DriveHealth, FileState};
 use kvfence_net::clock::read_clock;
@@ -27,8 +27,6 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::config::disk::DiskFile;
-use crate::io::disk::DiskHost;
-use crate::io::drives::FoundCheckpoint;
 use crate::state::node::NodeState;
 use crate::state::retention::{CheckpointContent, DiskLoss, Import, RetainedRecords};
 
@@ -89,6 +87,9 @@ pub(crate) struct Checkpoints {
     epoch: Result<Epoch, DiskLoss>,
 }
 
+/// What is beside a disk file that has opened.
+pub(crate) type FoundCheckpoint = Result<CheckpointCopy, DiskLoss>;
+
 /// A file that starts like a checkpoint.
 #[derive(Clone)]
 pub(crate) struct CheckpointCopy {
@@ -148,14 +149,14 @@ impl Checkpoints {
     }
 
     /// Writes the records that the node's last epoch has left, if any. It returns after [`WRITE_TIMEOUT`] at the latest.
-    pub(crate) async fn save_records(&self, node: &Arc<NodeState>, tier: DiskTier<DiskHost>) {
+    pub(crate) async fn save_records(&self, node: &Arc<NodeState>, tier: DiskTier<impl Host>) {
         if let Some(records) = node.get_retained_records() {
             self.write_copies(records, tier).await;
         }
     }
 
     /// The first usable drive gets a copy, where release 0.4.0 reads it. So does the first other one that succeeds.
-    async fn write_copies(&self, records: RetainedRecords, tier: DiskTier<DiskHost>) {
+    async fn write_copies(&self, records: RetainedRecords, tier: DiskTier<impl Host>) {
         let mut drive_indexes = Vec::from_iter(0..self.files.len());
         drive_indexes.retain(|&index| tier.lock().get_file_state(index) != FileState::Closed);
         let is_healthy = |index: &usize| tier.lock().get_drive_health(*index) == DriveHealth::Healthy;

@@ -11,8 +11,7 @@ use kvfence_disk::shared_state::SharedState;
 use kvfence_disk::state::FileState;
 
 use crate::config::disk::DiskFile;
-use crate::io::checkpoint::{CheckpointCopy, CheckpointFile};
-use crate::state::retention::DiskLoss;
+use crate::io::checkpoint::{CheckpointFile, FoundCheckpoint};
 
 /// The longest time for which a drive delays the start. It comes into use when its file opens.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -20,8 +19,6 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) type Devices = Vec<Arc<dyn Device>>;
-/// What is beside a file that has opened.
-pub(crate) type FoundCheckpoint = Result<CheckpointCopy, DiskLoss>;
 
 /// A drive whose file may not be open yet.
 struct Drive {

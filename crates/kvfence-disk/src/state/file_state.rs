@@ -1,0 +1,30 @@
+//! Which file a drive has.
+
+use serde::{Deserialize, Serialize};
+
+/// The random number in a file's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileId(pub u64);
+
+/// What the driver has reported about a drive's file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FileState {
+    /// The drive is usable, and only its index identifies it.
+    #[default]
+    Unidentified,
+    /// The file is not open, so the drive is [failed](super::DriveHealth::Failed).
+    Closed,
+    /// The file is open.
+    Open {
+        /// The id in its header.
+        id: FileId,
+        /// Whether it was missing or empty, and so has no record of a checkpoint.
+        is_new: bool,
+    },
+}
+
+impl FileState {
+    pub(super) fn get_id(self) -> Option<FileId> {
+        if let Self::Open { id, .. } = self { Some(id) } else { None }
+    }
+}
