@@ -29,7 +29,7 @@ SERVER_FLAGS += ["--enforce-eager", f"--kv-cache-memory-bytes={512 << 20}"]
 
 
 @contextmanager
-def start_server(directory, transfer_config):
+def start_server(directory, transfer_config, flags=()):
     """Yield a function that waits until the server listens and returns its URL."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
@@ -41,6 +41,7 @@ def start_server(directory, transfer_config):
         os.environ.get("KVFENCE_TEST_MODEL", MODEL),
         f"--port={port}",
         *SERVER_FLAGS,
+        *flags,
     ]
     if transfer_config:
         command.append(f"--kv-transfer-config={json.dumps(transfer_config)}")
