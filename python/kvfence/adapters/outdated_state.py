@@ -19,7 +19,7 @@ class OutdatedState:
     """Releases refused state for eviction once the cluster has accepted a later *probe*. Not thread-safe.
 
     A probe is one block of zeros with the present as its state time. Its key is random, so nothing reads it.
-    The cluster accepts about one for each purge. Each probe's handle goes to `completion_queue`.
+    Only a refusal of state after the last accepted one starts another. Handles go to `completion_queue`.
     """
 
     def __init__(

@@ -83,5 +83,5 @@ def test_cutoff_advances_only_once_the_cluster_accepts_new_state(cluster, settin
         assert not is_stored()
         cutoff = times.cutoff_unix_milliseconds
         assert cutoff > 0
-        # Further refusals of the earlier state discard nothing that was computed since.
-        assert (is_stored(), times.cutoff_unix_milliseconds) == (False, cutoff)
+        # An engine can have loaded an earlier chunk since, and evicts its pages only for a later cutoff.
+        wait_until(lambda: not is_stored() and times.cutoff_unix_milliseconds > cutoff)

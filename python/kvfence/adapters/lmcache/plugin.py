@@ -136,8 +136,6 @@ class KvfenceConnector:
         # Held during submission, so that a batch is in `_batches` before it can be drained.
         self._lock = threading.Lock()
         self._batches: dict[kvfence.Handle, _Batch] = {}
-        # The state time of each running store.
-        self._state_times: dict[kvfence.Handle, float] = {}
         self._last_refusal = self._release_error
 
     def event_fd(self) -> int:
@@ -175,15 +173,12 @@ class KvfenceConnector:
                 else:
                     dropped_indices.append(index)
                     self._status.record_bypass(NON_FINITE_STATUS)
-            state_time = self._times.get_time(finite_keys)
-            handle = self._client.submit_background_store(
-                self._derive_keys(finite_keys).with_state_time(state_time),
+            return self._client.submit_background_store(
+                self._derive_keys(finite_keys).with_state_time(self._times.get_time(finite_keys)),
                 finite_buffers,
                 copy=False,
                 completion_queue=self._queue,
             )
-            self._state_times[handle] = state_time
-            return handle
 
         return self._submit_batch(keys, submit_store, is_store=True, dropped_indices=dropped_indices)
 
@@ -192,13 +187,13 @@ class KvfenceConnector:
         with self._lock:
             # The other handles are the probes of `OutdatedState`.
             handles = [each for each in self._queue.drain() if each in self._batches]
-            for handle in handles:
-                state_time = self._state_times.pop(handle, None)
-                if state_time is not None and OUTDATED_STATUS in list_statuses(handle.result()):
-                    self._outdated_state.record_refusal(state_time)
+            ended = [(self._batches.pop(each), each.result()) for each in handles]
+            if any(batch.is_store and OUTDATED_STATUS in list_statuses(outcome) for batch, outcome in ended):
+                # An engine does not know the time of what it loaded from L1, so its own can be any later one.
+                self._outdated_state.record_refusal(time.monotonic())
             if self._outdated_state.take_evictable_times():
                 self._times.advance_cutoff(self._outdated_state.accepted_time)
-            return [_create_completion(self._batches.pop(each), each.result()) for each in handles]
+        return [_create_completion(batch, outcome) for batch, outcome in ended]
 
     def close(self) -> None:
         """Cancel all batches. No buffer is touched afterwards."""
