@@ -170,7 +170,7 @@ impl<B: Slot> SlotRing<B> {
             client: Some(client),
             direction,
             slot_bytes,
-            max_slots_per_stream: slots.len() - slots.len() / 4,
+            max_slots_per_stream: (slots.len() * 3 / 4).max(1),
             free_slots: slots.into_iter().enumerate().collect(),
             streams: BTreeMap::new(),
             waiting_streams: BTreeSet::new(),

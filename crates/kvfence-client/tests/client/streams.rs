@@ -86,3 +86,14 @@ fn time_of_an_operation_does_not_grow_with_the_waiting_streams() {
     assert_eq!(ring.receive(Duration::ZERO).len() as u64, STREAM_COUNT);
     assert!(started_at.elapsed() < LONG_TIMEOUT);
 }
+
+#[test]
+fn stream_holds_at_most_three_quarters_of_a_small_ring() {
+    let node = MockNode::start(serve_hits);
+    for (slot_count, expected_count) in [(1, 1), (2, 1), (3, 2), (4, 3), (5, 3), (7, 5)] {
+        let slots = vec![Vec::new(); slot_count];
+        let ring = SlotRing::new(Arc::new(node.connect()), Direction::Store, slots, BLOCK_BYTES);
+        ring.submit(&create_keys(20), LONG_TIMEOUT).unwrap();
+        assert_eq!(ring.receive(LONG_TIMEOUT).len(), expected_count, "slot_count is {slot_count}");
+    }
+}
