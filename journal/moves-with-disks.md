@@ -44,8 +44,25 @@ node stopped taking blocks. The tier keeps its part as a running total, so the e
 
 **Each joiner has its own hour.** A dead drive now holds a join until the timeout, and one deadline for all would have given a later joiner only the rest of it.
 
+## Measurements
+
+Real processes on 4 cores of a busy machine, with files in tmpfs. The times are from alternating runs of b35266e9 and this change.
+
+| Measure | Before | After |
+|---|---|---|
+| Drain of 192,325 records of 4 KiB to one node | 6.3, 9.1 and 10.3 s | 11.2, 12.6 and 11.6 s |
+| Drain of 444 records of 2 MiB | 1.35, 1.30 and 1.34 s | 1.18, 1.47 and 1.58 s |
+| `measure_disk index`, 2 million entries: writes | 7.3 to 7.6 s | 7.6 to 7.7 s |
+| Their import | 1.6 to 1.8 s | 1.8 to 2.0 s |
+| Their erasure after a purge | 0.8 to 1.1 s | 0.9 to 1.1 s |
+| Simulated amplification of `agents` with the write limit, seed 401 | 1.046 | 1.046 |
+
+Three nodes went from 0.4.0 to this change one at a time, kept their disks, and lost none of 5,600 blocks. Under 200 s of load with overlapping restarts and replacements, none of 49,290 confirmed blocks was lost.
+Not measured: the amplification with a maximum age, and a real drive.
+
 ## Costs
 
+- A drain of small blocks takes 1.1 to 1.8 times as long, probably for the second offers, so fewer of them move within a timeout.
 - A drive that stays out of use holds a drain for all of `--drain-timeout`, and a joiner in `transit`, though ready, for 60 minutes. Before, its blocks were declined at once.
 - Blocks that a receiver has in memory but has not written count as lost in a drain that times out.
 - An imported copy of which the node is no candidate is `not_found` until it has moved. The simulation's checks `MisplacedCopy` and `FalseMiss` exempt exactly those copies, and the histories check that they go.

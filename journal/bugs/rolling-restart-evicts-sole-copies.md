@@ -8,5 +8,5 @@
 - **Same cause.** The records that a tenant's disk quota had removed kept their space, so its writes displaced another tenant's records from a disk that was 17% full. A segment that is half empty now goes first.
 - **Tests.** `rolling_restart_of_full_disks_evicts_no_sole_copy`, and `state/tests/duplicates.rs` of `kvfence-disk`.
 - **Wrong guess.** The design expected that the second case cannot pass, because a drain cannot know that its node returns.
-- **Remains.** On disks that already evict, a drain displaces the oldest records as stores do, also if its node returns.
+- **Remains.** On disks that already evict, a drain displaces the oldest records as stores do, also if its node returns. `restart_beside_disks_that_evict_loses_no_further_block` is expected to fail.
 - **Cost.** Copies of up to half a segment for each one that is freed, within the write limit. An entry in an ordered set for each duplicate.

@@ -206,3 +206,16 @@ fn drain_waits_for_its_own_write_of_a_block_that_has_left_memory() {
     cluster.nodes[index].store.evict_block(&cluster.namespace, &create_key(0));
     assert_eq!((cluster.drain_node(index), cluster.count_absent_blocks(1)), ((DrainEnd::Complete, 0), 0));
 }
+
+/// A drain cannot know that its node returns, and must keep its most recent blocks if it does not.
+#[test]
+#[should_panic(expected = "the restart has evicted records")]
+fn restart_beside_disks_that_evict_loses_no_further_block() {
+    let mut cluster = Cluster::with_disks(2, create_disk_config(1, 400), BLOCK_COUNT);
+    cluster.settle_on_disks();
+    let absent_count = cluster.count_absent_blocks(BLOCK_COUNT);
+    cluster.drain_node(0);
+    cluster.return_node(0);
+    cluster.settle_on_disks();
+    assert_eq!(cluster.count_absent_blocks(BLOCK_COUNT), absent_count, "the restart has evicted records");
+}
