@@ -7,6 +7,8 @@ Found in the simulation, and listed as unavoidable in [Reverts and copies](../re
 **Fix.** A node waits 6 s without a store error before it joins a ring that has no members, as it already did in a new generation. A restored ring with members needs no further wait:
 running ones end its generation, and the removal of dead ones takes longer than 6 s.
 
+The first version did not restart the wait at a store error. An independent tester (a model) showed 50 of 50 purged hits with a joiner that had read the empty ring before the first restore.
+
 | Option | Cost |
 |---|---|
 | Each store error ends a witness | Purges return 5 minutes late after each restart of an etcd member |

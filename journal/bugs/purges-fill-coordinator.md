@@ -8,7 +8,7 @@ derived from the members alone. It refused every transaction that created a key,
 **Fix.** Once all members have acknowledged a purge, a member replaces the counts with their sum (`purge_counts.rs`). A lost record writes no count, so that needs no completion, and also runs beside a second ring.
 No purge is appended while the unsummed ones could need over 32 × 4,096 keys. `key_limit.rs` derives the coordinator's limit from those bounds, and a full store refuses only rings, joins and purges.
 
-The sum's key is a prefix of the counts' keys, so a node of 0.4.0 reads it without a change. Sums stay as long as their purge, which also ends the loss of unread counts when over 256 purges complete at once.
+The sum's key is a prefix of the counts' keys, so a node of 0.4.0 reads it without a change. Sums stay for 512 completed purges. Keeping them as long as their purge filled a coordinator of 0.4.0 after 3,200 purges on a few nodes, which an independent tester (a model) found.
 
 | Option | Problem |
 |---|---|
@@ -21,7 +21,9 @@ The sum's key is a prefix of the counts' keys, so a node of 0.4.0 reads it witho
 
 A heartbeat whose result was lost repeated its counts. That was harmless with one key for each node, and would add them twice after a sum. They are now dropped when the node reads its acknowledgement. A node of 0.4.0 can still repeat one.
 
-**Test.** `tests/key_counts.rs`: 20,160 purges on 48 nodes; 2,000 leaves and crashes on each store, with as many rotations on the restorable one; a full store. The test cluster asserts the limit in every transaction of every test.
-`log_keeps_the_last_purges_and_a_dropped_one_still_takes_effect` now allows a sum for each retained purge, in place of 800 further keys. On real processes, 200 of 200 purges on 48 nodes returned, in two scripts.
+The sums first had a transaction of their own. On an etcd with 700 ms for each `fdatasync` they starved the completions, and an independent tester (a model) saw 24 to 36 of 110 purges fail. They now share the completion's.
 
-**Cost.** One read of the counts and one transaction for each purge, on each node that has a caller. A ring of a few nodes keeps up to 4,096 sums, where it kept 256 counts for each node.
+**Test.** `tests/key_counts.rs`: 20,160 purges on 48 nodes; 2,000 leaves and crashes on each store, with as many rotations on the restorable one; a full store. The test cluster asserts the limit in every transaction of every test.
+On real processes, 200 of 200 purges on 48 nodes returned, in two scripts.
+
+**Cost.** One read of the counts and one transaction for each purge, on each node that has a caller.

@@ -9,6 +9,7 @@ Found by two independent testers (models). In both cases a purge exited with 0 a
 
 **Fix.** The member that appends the purge keeps the statement only if it still holds (`preserves_assurance`): the caller's ring was current during this member's run without a gap, no record was lost since,
 and beside a sighting no member has changed. The append is conditional on the ring that was checked. The command drops the statement when the generation changes.
+It also drops it if its first ring takes over 5 s: with its packets lost for 12 s, an independent tester (a model) got the same 123 hits from the first version of this fix. With the default timeout, a healthy member is lost only after 8 s.
 
 A token that names tenants writes another flag, which only excuses that tenant's purges up to this one. It deletes no lost record and makes no witness. Completions cover a prefix of the log, so such a purge still waits behind another tenant's.
 
@@ -22,6 +23,6 @@ A token that names tenants writes another flag, which only excuses that tenant's
 **What remains.** The comparison of an older ring with the current one uses revisions. A restore during the command, followed by a new process whose store passes that revision again, is not noticed.
 Members of 0.4.0 record the statement as before, so the fix holds once all are upgraded.
 
-**Test.** `tests/assurances.rs`, and `a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_with_the_current_one`.
+**Test.** `tests/assurances.rs`, `a_statement_covers_no_ring_that_arrives_long_after_the_start`, and `a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_with_the_current_one`.
 
 **Cost.** After a tenant's flag, later purges still need their own until the ring has a witness. A record has one more byte.

@@ -25,6 +25,9 @@ const EXTRA_SEED_COUNT: usize = 3;
 /// How long a purge that has failed on all seeds waits for a ring with members that have started since.
 const RING_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A ring that arrives later may lack nodes that were members at the start of the call, so no statement covers it.
+const MAX_STATEMENT_AGE: Duration = Duration::from_secs(5);
+
 /// A purge with all of its options.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
@@ -66,6 +69,12 @@ impl PurgeCall {
         mut report_wait: impl FnMut(PurgeWait),
     ) -> Result<u64, AdminError> {
         let mut deadline = Deadline { started_at: Instant::now(), timeout: self.timeout };
+        let statement_end = deadline.started_at + MAX_STATEMENT_AGE;
+        let covers_ring = |ring: &Ring| {
+            self.are_old_nodes_stopped
+                && ring.version != RingVersion::default()
+                && Instant::now() < statement_end
+        };
         let mut seed = find_best_seed(config, self.timeout, LONG_SEED_GRACE_PERIOD).await?;
         let has_incompatible_seed = seed.has_incompatible_peer;
         let mut request = PurgeRequest {
@@ -73,7 +82,7 @@ impl PurgeCall {
             model_version: self.model_version.clone(),
             call_id: rand::random(),
             ring_version: seed.offer.ring.version,
-            are_old_nodes_stopped: self.are_old_nodes_stopped,
+            are_old_nodes_stopped: covers_ring(&seed.offer.ring),
             may_purge_all_tenants: false,
         };
         let (mut last_wait, mut causes) = (None, HashSet::new());
@@ -102,8 +111,9 @@ impl PurgeCall {
             seed = match (find_best_seed(&config, refresh_timeout, SEED_GRACE_PERIOD).await, failure) {
                 // Nodes refuse a call from another generation, so no attempt has taken effect in this one.
                 (Ok(seed), _) if seed.offer.ring.version.generation != request.ring_version.generation => {
-                    // The statement was about the previous generation, whose members may now be hidden.
-                    request.are_old_nodes_stopped &= request.ring_version == RingVersion::default();
+                    // A statement about the previous generation does not cover its members, which may now be hidden.
+                    request.are_old_nodes_stopped =
+                        request.ring_version == RingVersion::default() && covers_ring(&seed.offer.ring);
                     request.ring_version = seed.offer.ring.version;
                     seed
                 }

@@ -174,9 +174,7 @@ async fn a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_w
         (7, 2)
     );
     // The statement was about the earlier generation.
-    let has_statement =
-        |request: &Request| matches!(request, Request::Purge(request) if request.are_old_nodes_stopped);
-    assert_eq!(node.count_requests(has_statement), 1);
+    assert_eq!(count_statements(&node), 1);
 }
 
 #[tokio::test]
@@ -196,14 +194,36 @@ async fn a_purge_compares_the_ring_of_a_seed_that_answers_200_ms_later() {
     let (near, distant) = (start_working_node(), start_working_node());
     near.offer_ring(EPOCH, true);
     distant.offer_ring(Epoch { generation: Generation([0xab; 16]), ..EPOCH }, true);
-    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let config = create_config([&near.address, &proxy.local_addr().unwrap().to_string()]);
-    let mut upstream = tokio::net::TcpStream::connect(&distant.address).await.unwrap();
-    tokio::spawn(async move {
-        let (mut stream, _) = proxy.accept().await.unwrap();
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        tokio::io::copy_bidirectional(&mut stream, &mut upstream).await
-    });
+    let config =
+        create_config([&near.address, &start_late_proxy(&distant, Duration::from_millis(200)).await]);
     let result = purge(&config, "acme", None, LONG_TIMEOUT).await;
     assert!(matches!(result, Err(AdminError::DifferentRings { .. })), "{result:?}");
+}
+
+/// Returns an address whose first connection reaches `node` after `delay`, and whose later ones do so at once.
+async fn start_late_proxy(node: &MockNode, mut delay: Duration) -> String {
+    let (proxy, target) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), node.address.clone());
+    let address = proxy.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = proxy.accept().await {
+            tokio::time::sleep(std::mem::take(&mut delay)).await;
+            let mut upstream = tokio::net::TcpStream::connect(&target).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut upstream).await });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_statement_covers_no_ring_that_arrives_long_after_the_start() {
+    let node = start_working_node();
+    let config = create_config([&start_late_proxy(&node, Duration::from_millis(5100)).await]);
+    let mut call = PurgeCall::new("acme", None, LONG_TIMEOUT);
+    call.are_old_nodes_stopped = true;
+    assert_eq!(call.run(&config, |_| {}).await.unwrap(), 7);
+    assert_eq!((count_purges(&node), count_statements(&node)), (1, 0));
+}
+
+fn count_statements(node: &MockNode) -> usize {
+    node.count_requests(|request| matches!(request, Request::Purge(request) if request.are_old_nodes_stopped))
 }

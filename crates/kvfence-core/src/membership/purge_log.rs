@@ -15,6 +15,8 @@ use crate::time::Timestamp;
 
 /// The largest number of counts in one heartbeat.
 const MAX_REPORTED_COUNT: usize = 32;
+/// The sums of this many purges stay after a later completion, for the calls that have yet to read them.
+const RETAINED_COUNT_DISTANCE: u64 = 512;
 
 /// The store has dropped a purge that the epoch has not applied.
 #[derive(Clone, Copy, Debug)]
@@ -214,7 +216,11 @@ impl PurgeLog {
             return None;
         }
         let key = keys.format_numbered_key(keys::COMPLETIONS, sequence);
-        let writes = vec![put_value(key.clone(), &()), bump_version(keys, nonce)];
+        let mut writes = vec![put_value(key.clone(), &()), bump_version(keys, nonce)];
+        if self.completed_sequence > RETAINED_COUNT_DISTANCE {
+            let end = self.completed_sequence - RETAINED_COUNT_DISTANCE;
+            writes.push(Write::Delete(keys.select_numbers(keys::PURGE_COUNTS, 0, end)));
+        }
         Some(Transaction { conditions: vec![require_absence(key)], writes, reads: Vec::new() })
     }
 

@@ -35,7 +35,7 @@ pub(super) struct JoinAttempt {
 pub(super) struct Joiner {
     /// `None` until the directory has shown a ring for the node.
     pub view: Option<View>,
-    /// A time after the generation of `view` was created.
+    /// A time after the generation of `view` was created, and after the last restore of the store.
     found_at: Timestamp,
     /// Whether `view`'s generation may have a record of this process.
     may_have_record: bool,
@@ -75,7 +75,7 @@ impl Joiner {
 
     /// Discards what a restore could have invalidated. Unlike a member, a joiner has no record that would show one.
     pub fn handle_interruption(&mut self, now: Timestamp) {
-        self.can_join = false;
+        (self.can_join, self.found_at) = (false, now);
         if let Some(view) = &mut self.view {
             view.monitor.restart_timers(now);
             view.cache.require_full_read();

@@ -130,3 +130,18 @@ fn full_store_refuses_a_join_but_no_heartbeat_removal_or_completion() {
     assert_eq!(cluster.list_serving_epochs(), epochs);
     assert_eq!(count_count_keys(&cluster), 1);
 }
+
+/// A slow store leaves time for one transaction between two heartbeats.
+#[test]
+fn sums_delay_no_completion_on_a_slow_store() {
+    let mut cluster = Cluster::create_new().start(6);
+    cluster.nodes.iter_mut().for_each(|node| node.result_delay = SECOND * 7 / 5);
+    for call_id in 0..120 {
+        let now = cluster.now;
+        cluster.access_machine(1).start_purge(call_id, create_request(call_id, false), now);
+        cluster.run_for(SECOND);
+        let pending_count = cluster.get_statistics(0).pending_purge_count;
+        assert!(pending_count <= 40, "{pending_count} pending purges after {call_id} calls");
+    }
+    assert!(cluster.get_statistics(0).purge_count >= 100);
+}

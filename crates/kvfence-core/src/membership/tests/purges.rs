@@ -176,8 +176,7 @@ fn log_keeps_the_last_purges_and_a_dropped_one_still_takes_effect() {
         let expected = Ok(PurgeReply::Complete { copy_count: 2 * PURGED_BLOCK_COUNT, has_old_ring: false });
         assert!(cluster.nodes[0].answers.drain(..).all(|answer| answer == expected));
     }
-    // Each retained purge has its record and its sum, and each round one completion.
-    assert!(cluster.store.count_keys() < 2 * MAX_RETAINED_PURGE_COUNT + 300);
+    assert!(cluster.store.count_keys() < MAX_RETAINED_PURGE_COUNT + 800);
     cluster = cluster.start(1);
     assert_eq!(cluster.nodes[2].history.get_last_position(), cluster.nodes[0].history.get_last_position());
     assert_eq!(cluster.call_purge(2, &first), Err(PurgeError::CallExpired));

@@ -91,19 +91,24 @@ fn purge_outlasts_the_longer_lease_of_a_joiner_that_a_short_restore_has_hidden()
 
 /// Restores a snapshot of an empty ring, which a node tries to join, and after `interval` the current one, which would hide that node.
 /// Returns whether it has joined, and whether it still serves when the witness's purge has returned.
-fn purge_after_two_restores(interval: Duration) -> (bool, bool) {
+fn purge_after_two_restores(interval: Duration, starts_early: bool) -> (bool, bool) {
     let mut cluster = Cluster::default().start(1);
     cluster.complete_purge(0, &create_request(1, true));
     cluster.access_machine(0).start_leave();
     cluster.run_for(SECOND * 7);
     cluster.nodes[0].is_running = false;
-    let (old_snapshot, witness) = (cluster.store.clone(), cluster.add_node("witness"));
-    cluster.wait_until_active(MAX_MEMBER_TIMEOUT + SECOND);
+    let (old_snapshot, joiner) = (cluster.store.clone(), cluster.add_node("joiner"));
+    // With `starts_early`, the joiner has read the empty ring long before the first restore.
+    cluster.nodes[joiner].is_running = starts_early;
+    cluster.run_for(SECOND);
+    cluster.nodes[joiner].reaches_store = false;
+    let witness = cluster.add_node("witness");
+    cluster.run_for(MAX_MEMBER_TIMEOUT + SECOND);
     cluster.complete_purge(witness, &create_request(2, true));
     let current_snapshot = cluster.store.clone();
     cluster.nodes[witness].reaches_store = false;
     cluster.restore_store(&old_snapshot);
-    let joiner = cluster.add_node("joiner");
+    (cluster.nodes[joiner].is_running, cluster.nodes[joiner].reaches_store) = (true, true);
     cluster.run_for(interval);
     let has_joined = cluster.get_statistics(joiner).member_state == Some(MemberState::Active);
     (cluster.nodes[witness].reaches_store, cluster.nodes[joiner].reaches_store) = (true, false);
@@ -114,9 +119,12 @@ fn purge_after_two_restores(interval: Duration) -> (bool, bool) {
 
 #[test]
 fn purge_outlasts_a_joiner_that_the_second_of_two_restores_hides_at_any_interval() {
-    let results = Vec::from_iter((1..=20).map(|index| purge_after_two_restores(SECOND * index / 2)));
-    assert!(results.iter().all(|(_, is_serving)| !is_serving), "{results:?}");
-    assert!(results[13..].iter().all(|(has_joined, _)| *has_joined), "{results:?}");
+    for starts_early in [false, true] {
+        let results =
+            Vec::from_iter((1..=20).map(|index| purge_after_two_restores(SECOND * index / 2, starts_early)));
+        assert!(results.iter().all(|(_, is_serving)| !is_serving), "{results:?}");
+        assert!(results[13..].iter().all(|(has_joined, _)| *has_joined), "{results:?}");
+    }
 }
 
 #[test]

@@ -240,9 +240,10 @@ impl Member {
             .min(self.former_members.get_checked_sequence())
             .min(self.count_sums.get_summed_sequence());
         let completion = self.log.plan_completion(complete_sequence, keys, random.generate_nonce());
-        let writes = self.count_sums.take_writes();
-        let sums = (!writes.is_empty()).then(|| Transaction { writes, ..Transaction::default() });
-        [append, sums, completion].into_iter().flatten()
+        // A slow store leaves time for few transactions, so the sums get none of their own beside a completion.
+        let mut progress = completion.unwrap_or_default();
+        progress.writes.extend(self.count_sums.take_writes());
+        append.into_iter().chain((!progress.writes.is_empty()).then_some(progress))
     }
 
     /// Returns the time from which the lost `record` can be deleted without votes.
