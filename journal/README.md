@@ -24,6 +24,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Disk restart](disk-restart.md) | When may a new epoch serve the disk of an old one? |
 | [Disk batches](disk-batches.md) | What does a read from disk cost? |
 | [Disk retention](disk-retention.md) | What should a small disk keep, and why did it miss 1.05? |
+| [Moves with disks](moves-with-disks.md) | When may a node delete a record that it has moved? |
 | [Quota at the first byte](quota-at-first-byte.md) | When does a block count towards a quota, and how does a long store keep its leading blocks? |
 | [Quota and unfinished writes](quota-and-unfinished-writes.md) | Why is a write refused while unfinished writes fill the quota? |
 | [Version ambiguity](version-ambiguity.md) | Can eviction tell a replaced model version from an idle one? |
@@ -95,6 +96,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 
 | Entry | Question |
 |---|---|
+| [Ignored settings](ignored-settings.md) | Why can no field, file or variable outside the identity change the state? |
 | [Adapter identity](adapter-identity.md) | What must an adapter know about its engine to rule out a wrong hit? |
 | [Weight descriptors](weight-descriptors.md) | How does an adapter know which weights its engine loaded? |
 | [Overflow bound](overflow-bound.md) | How is an overflow that a quantizer would hide excluded? |

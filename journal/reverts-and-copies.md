@@ -30,7 +30,7 @@ The others have the inputs of a crash at 0 s, and must remove it by 9 s. The nod
 **Two copies whose nodes do not reach each other.** Each half has the inputs of a crash of the other, and must serve and complete purges. Once each has removed the other, they have no further contact.
 Halves that have ended the generation also form two rings. [The check](quorum-check.md) refuted the argument that they must.
 
-**Two restores within 6 s.** W is a witness. The store is restored to a snapshot from before W's join, and X joins and becomes `Active`. After 3 s, in which W has not reached it, the store is restored to its latest state, and X is cut off from it.
+**Two restores within 6 s.** ([Fixed since](bugs/join-between-two-restores.md).) W is a witness. The store is restored to a snapshot from before W's join, and X joins and becomes `Active`. After 3 s, in which W has not reached it, the store is restored to its latest state, and X is cut off from it.
 W has the inputs of a restart of etcd of 3 s, after which a purge must return in 9 s. X has the inputs of a start on a restarted etcd, after which it must be ready in about 2 s, and of an outage, through which it must serve.
 Neither has the other's address. So X serves after W's purge. With 6 s between the restores, W has a gap and is no witness. `restores.rs` has both cases.
 

@@ -236,3 +236,60 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [A node with a full link announced no wait](routes-hide-a-full-link.md)
 - [A substitute evicted first the copies that all clients read there](substitute-evicts-used-copies.md)
 - [A test's nodes joined another coordinator](coordinator-port-reused.md)
+- [An audit request ends a vLLM engine](audit-request-ends-engine.md)
+- [A background store of millions of segments never ended its copy](background-store-never-copied.md)
+- [Blocks that were committed during a stall were never written](blocks-of-a-stall-never-written.md)
+- [Writes failed on Btrfs once the file had wrapped](btrfs-writes-failed-after-a-wrap.md)
+- [A burst of long calls ends late (open)](burst-of-calls-ends-late.md)
+- [`check-model` rejects valid settings](check-model-settings.md)
+- [Inputs within the limits panicked the client](client-panics.md)
+- [A proxy that reset each connection hid an unreachable member](closed-connection-passes-address-check.md)
+- [Commands and the chart reported what was not so](commands-confirm-too-much.md)
+- [A node at its connection limit refused its peers' address checks](connection-limit-refused-address-checks.md)
+- [Damaged payload from a replica failed a restore](damaged-replica-failed-a-restore.md)
+- [A dead oldest member stopped all joins](dead-oldest-member-stops-joins.md)
+- [An adapter that is turned off still changes its engine](disabled-adapter-changes-engine.md)
+- [A drain logged success after it had lost blocks on disk](drain-log-hides-lost-records.md)
+- [A draining node refused reads that fitted its link](drain-refuses-reads-that-fit.md)
+- [One drive's fault lost the blocks of healthy drives in a move](drive-fault-declines-moves.md)
+- [A move to a node that had the block dropped its uses](duplicate-move-drops-uses.md)
+- [Nodes with an etcd user did not reconnect, or join through the gRPC proxy](etcd-authentication.md)
+- [The interpreter aborted at exit while a call ran Python code](exit-during-python-code.md)
+- [A node dropped its blocks when its heartbeats became slow](first-slow-heartbeat.md)
+- [A child that was forked during a name lookup never resolved a name](fork-during-name-lookup.md)
+- [The engine hangs between two segments of a load](hang-between-segments.md)
+- [A hit within a window chunk reads zeros](hit-within-window-chunk.md)
+- [Copies from the host cache ignored the chain's order, and blocked other calls](host-cache-copies-out-of-order.md)
+- [The identity omits settings that change the state](identity-omits-settings.md)
+- [A returning node deleted imported blocks without offering them](imported-records-deleted.md)
+- [A node that joined between two restores served after a purge](join-between-two-restores.md)
+- [New nodes that could not reach the members expelled them](joiners-expel-members.md)
+- [A call whose threads ran late lost its hits and commits](late-call-lost-its-results.md)
+- [The C library consumed the messages of an application's socket](library-read-a-foreign-descriptor.md)
+- [A malformed `max_load_tokens` ends the engine](malformed-load-limit.md)
+- [A kept block was `not_found` during a join](not-found-during-a-join.md)
+- [A block was `not_found` during its write, and a hit afterwards](not-found-during-a-write.md)
+- [One drive's fault or a changed order cost the blocks of other drives](one-drive-lost-the-other-drives-blocks.md)
+- [One failed, hung or nearly full drive prevented a node's start](one-drive-prevented-the-start.md)
+- [A loaded LoRA adapter follows a write to its file](overwritten-lora-file.md)
+- [150 purges on 48 nodes filled the coordinator for good](purges-fill-coordinator.md)
+- [A joiner that could not reach its own address stayed unready](readiness-needs-hairpin.md)
+- [Nodes and clients gave up reads that had time](reads-given-up-at-the-limits.md)
+- [A receiver confirmed blocks that it never wrote](receipt-before-write.md)
+- [A refused vLLM engine does not start, or starts with invalid settings](refused-engine-start.md)
+- [A reload applied the old configuration file](relative-config-reloaded-the-old-file.md)
+- [A repeated request id ends a vLLM engine](repeated-request-id.md)
+- [A descendant with the process id of a client's creator hung](reused-process-id.md)
+- [A rolling restart lost blocks although each node kept its disk](rolling-restart-evicts-sole-copies.md)
+- [Two engines share one host buffer](shared-host-buffer.md)
+- [A node with a shorter member timeout got no promises in time](short-member-timeout-gets-no-promises.md)
+- [A slow etcd prevented removals and purges](slow-store-prevents-removals.md)
+- [The first node that got etcd back emptied the cache](staggered-end-of-an-outage.md)
+- [A node deleted another program's file](start-deleted-a-foreign-file.md)
+- [State times ignored the offset between two clocks](state-time-clock-offset.md)
+- [`--old-nodes-stopped` covered later losses and other tenants](statement-outlives-its-ring.md)
+- [One stream took all slots of a small ring](stream-took-all-slots.md)
+- [A temporary fault during a restart lost the disk](temporary-fault-lost-the-disk.md)
+- [A vote prevented promises for the rest of an epoch](vote-outlives-silence.md)
+- [A waiting purge empties the engine's own cache](waiting-purge-evicts-state.md)
+- [A rank stores state from another rank's new weights](weight-update-of-another-rank.md)
