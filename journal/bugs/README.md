@@ -243,6 +243,7 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [A burst of long calls ends late (open)](burst-of-calls-ends-late.md)
 - [`check-model` rejects valid settings](check-model-settings.md)
 - [Inputs within the limits panicked the client](client-panics.md)
+- [A bad frame from any sender kept an unreachable member in the ring](bad-frame-hides-unreachable-member.md)
 - [A proxy that reset each connection hid an unreachable member](closed-connection-passes-address-check.md)
 - [Commands and the chart reported what was not so](commands-confirm-too-much.md)
 - [A node at its connection limit refused its peers' address checks](connection-limit-refused-address-checks.md)

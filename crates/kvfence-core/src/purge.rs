@@ -55,6 +55,7 @@ pub struct PurgeWait {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PurgeWaitCause {
     /// Members are applying the purge, or leases from before it are running out. Every purge has this wait.
+    /// It lasts until their outage limit if members without the store renew those leases on promises.
     Leases,
     /// Lost members have not applied the purge, and may serve until their outage limit.
     LostMembers {

@@ -7,13 +7,13 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_core::membership::{
-    AddressReport, Fingerprint, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgeError, Statistics,
-    Timing, subtract_drift_margin,
+    AddressReport, CLOSED_CAUSE, Fingerprint, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgeError,
+    Statistics, Timing, subtract_drift_margin,
 };
 use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
-use kvfence_net::{ClientSecurity, Connection};
+use kvfence_net::{ClientSecurity, Connection, NetError};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -114,7 +114,10 @@ impl Driver {
             if needs_fingerprints {
                 self.update_fingerprints();
             }
-            if self.hooks.take_refusal() || self.hooks.is_shedding_requests() {
+            if self.hooks.take_refusal() {
+                self.machine.record_refusal(read_clock());
+            }
+            if self.hooks.is_shedding_requests() {
                 self.machine.record_overload(read_clock());
             }
             self.machine.set_handed_over_revision(self.hooks.get_handed_over_revision());
@@ -205,7 +208,9 @@ impl Driver {
             }
             Completion::PeerCall(call, Err(error)) => {
                 tracing::debug!(address = %call.address, %error, "a membership message failed");
-                self.machine.handle_peer_error(&call, &error.to_string());
+                let is_closed = error.downcast_ref().is_some_and(NetError::is_closed_by_peer);
+                let cause = if is_closed { CLOSED_CAUSE.to_owned() } else { error.to_string() };
+                self.machine.handle_peer_error(&call, &cause);
             }
         }
     }

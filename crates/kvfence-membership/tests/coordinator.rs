@@ -200,6 +200,17 @@ async fn node_whose_address_closes_each_connection_leaves_unless_it_does_that_it
 }
 
 #[tokio::test]
+async fn node_whose_checks_time_out_leaves_although_it_closes_the_connections_of_other_senders() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let mut cluster = TestCluster::start(&coordinator.url, &["--member-timeout", "2s"], 2).await;
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    cluster.add_advertising_node("refusing", Some(&silent.local_addr().unwrap().to_string()));
+    let node = &cluster.nodes[2];
+    node.hooks.is_refusing.store(true, Ordering::Relaxed);
+    wait_until("the node has left", || node.membership.get_statistics().phase == Phase::Unreachable).await;
+}
+
+#[tokio::test]
 async fn node_with_a_wrong_address_leaves_and_joins_again_once_the_address_leads_to_it() {
     let coordinator = TestCoordinator::start_new_cluster();
     let mut cluster = TestCluster::start(&coordinator.url, &[], 2).await;

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use clap::builder::NonEmptyStringValueParser;
 use kvfence_client::ClusterOptions;
 use kvfence_client::admin::{AdminError, PurgeCall};
+use kvfence_core::membership::MAX_MEMBER_TIMEOUT;
 use kvfence_core::message::purge::{PurgeWait, PurgeWaitCause};
 
 use crate::output::print_line;
@@ -49,7 +50,12 @@ pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
         });
         if !is_reported {
             last_report = Some((wait, Instant::now()));
-            report_wait(wait, old_nodes_stopped);
+            if let Some(remedy) = describe_remedy(wait, old_nodes_stopped) {
+                _ = writeln!(
+                    io::stderr(),
+                    "The purge is recorded, and reachable nodes apply it at once; {wait}.\n{remedy}"
+                );
+            }
         }
     });
     let result = purge.await;
@@ -69,9 +75,17 @@ pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
     }
 }
 
-fn report_wait(wait: PurgeWait, has_statement: bool) {
+/// Returns how the operator can end `wait`, or `None` for the wait that every purge has.
+fn describe_remedy(wait: PurgeWait, has_statement: bool) -> Option<String> {
     let remedy = match wait.cause {
-        PurgeWaitCause::Leases => return,
+        PurgeWaitCause::Leases if wait.remaining <= MAX_MEMBER_TIMEOUT * 2 => return None,
+        PurgeWaitCause::Leases => {
+            return Some(
+                "Members that cannot reach the membership store serve until their --outage-limit has passed. To end \
+                 the wait, restore their connection to it, or stop them."
+                    .to_owned(),
+            );
+        }
         PurgeWaitCause::LostMembers { .. } => "If those nodes have stopped",
         PurgeWaitCause::SecondRing => {
             "Give those nodes this ring's --membership, or another --cluster-name. If you stop them instead"
@@ -85,9 +99,23 @@ fn report_wait(wait: PurgeWait, has_statement: bool) {
         }
         false => "",
     };
-    _ = writeln!(
-        io::stderr(),
-        "The purge is recorded, and reachable nodes apply it at once; {wait}.\n\
-         {remedy}, repeat the command with --old-nodes-stopped to end the wait.{limits}"
-    );
+    Some(format!("{remedy}, repeat the command with --old-nodes-stopped to end the wait.{limits}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_long_wait_for_leases_has_a_remedy_and_it_is_not_the_flag() {
+        let describe_leases = |seconds| {
+            describe_remedy(
+                PurgeWait { cause: PurgeWaitCause::Leases, remaining: Duration::from_secs(seconds) },
+                false,
+            )
+        };
+        assert_eq!(describe_leases(7), None);
+        let remedy = describe_leases(90).unwrap();
+        assert!(remedy.contains("restore their connection") && !remedy.contains("--old-nodes-stopped"));
+    }
 }

@@ -158,7 +158,10 @@ pub fn list_warnings(ring: &Ring, snapshots: &[MemberSnapshot]) -> Vec<String> {
         (conflict_count > 0).then(|| format!("{conflict_count} of {member_count} members do not accept one of their secrets, because another ring has it.")),
         (outage_count > 0).then(|| format!("{outage_count} of {member_count} members cannot reach the membership store, and serve until their --outage-limit at most.")),
         (lost_count > 0).then(|| format!("Lost members: {lost_count}. Their keys have moved, but purges wait for them until their --outage-limit.")),
-        (wait_seconds > 0 && count_members(|status| status.has_second_store) == 0).then(|| format!("Purges ({pending_count} pending) complete in about {wait_seconds} s; see `kvfence purge --old-nodes-stopped`.")),
+        (wait_seconds > 0 && count_members(|status| status.has_second_store) == 0).then(|| {
+            let remedy = if outage_count == 0 { "; see `kvfence purge --old-nodes-stopped`" } else { "" };
+            format!("Purges ({pending_count} pending) complete in about {wait_seconds} s{remedy}.")
+        }),
         (timeout_count > 0).then(|| format!("{timeout_count} of {member_count} members cannot lower TCP's retransmission timeout; their logs name the remedy")),
     ];
     warnings

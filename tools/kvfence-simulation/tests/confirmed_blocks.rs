@@ -409,3 +409,31 @@ fn join_directly_before_an_outage_of_the_store_causes_no_miss() {
     assert_eq!(count_misses(2 * SECOND), 0);
     assert_eq!(count_misses(Duration::ZERO), 0, "clients have different rings");
 }
+
+/// Drains the last of four nodes 20 s after an outage of the store has begun. It lasts 8 s, but 120 s for the first
+/// `late_count` nodes. Returns whether all blocks are found after it.
+fn keeps_blocks_in_drain(late_count: usize) -> bool {
+    let mut history = History::with_settings(0, support::create_outage_settings(4));
+    let (keys, hosts) = (history.store_long_chain(), history.cluster.hosts.clone());
+    for (index, &host) in hosts.iter().enumerate() {
+        let duration = if index < late_count { 120 * SECOND } else { 8 * SECOND };
+        history.cluster.world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], duration));
+    }
+    history.cluster.world.run_for(20 * SECOND);
+    history.cluster.apply_fault(Fault::Drain(hosts[3]), 130 * SECOND);
+    let group = add_idle_client(&mut history.cluster.world);
+    history.is_restored(group, &keys)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn drain_keeps_its_blocks_while_another_member_serves_on_promises() {
+    assert!(keeps_blocks_in_drain(0));
+    assert!(keeps_blocks_in_drain(1), "known issue: the drain waits for that member until its timeout");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn drain_keeps_its_blocks_in_an_outage_of_the_store() {
+    assert!(keeps_blocks_in_drain(4), "known issue: the drain waits for the store until its timeout");
+}

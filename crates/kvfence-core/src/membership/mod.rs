@@ -40,6 +40,7 @@ pub use machine::Machine;
 pub use peer::{Deposit, LeaseReport, PeerCall, PeerReply, PeerRequest, RestartKey};
 pub use promise::{find_quorum_time, get_vote_quorum};
 pub use purge_history::{CompletionAges, MAX_RETAINED_PURGE_COUNT, PurgeHistory};
+pub use reachability::CLOSED_CAUSE;
 pub use records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
 pub use restart_keys::{ClaimError, Release};
 pub use ring_cache::read_rings;

@@ -24,6 +24,9 @@ const REQUEST_COUNT: usize = 8;
 /// The longest cause in a report.
 const MAX_CAUSE_CHARACTERS: usize = 256;
 const TIMEOUT_CAUSE: &str = "no answer";
+/// The cause of a check whose connection was closed or reset without an answer. The reported node compares it, so it is
+/// part of the protocol.
+pub const CLOSED_CAUSE: &str = "the connection was closed without an answer";
 
 /// A member whose last check has not succeeded.
 #[derive(Clone, Debug)]
@@ -144,6 +147,8 @@ fn build_check(member: &Member, checker: u64, now: Timestamp) -> PeerCall {
 pub(super) struct OwnAddress {
     /// The start of the time in which the node was running without overload, had the store and received no check.
     unchecked_since: Timestamp,
+    /// The last time that the node itself closed a connection which may have been a check.
+    refused_at: Timestamp,
     /// The time of the next requests to further members, and their number since `unchecked_since`.
     further_requests: Option<(Timestamp, usize)>,
     /// The last value read of the node's report key.
@@ -164,6 +169,10 @@ struct Exclusion {
 impl OwnAddress {
     pub fn restart_timer(&mut self, now: Timestamp) {
         (self.unchecked_since, self.further_requests) = (now, None);
+    }
+
+    pub fn record_refusal(&mut self, now: Timestamp) {
+        self.refused_at = now;
     }
 
     /// Forgets the checks of an earlier registration.
@@ -221,10 +230,14 @@ impl OwnAddress {
         let is_new = report.is_some_and(|report| report.incarnation == incarnation)
             && report != self.last_report.as_ref();
         self.last_report = report.cloned();
+        // Any sender can cause a refusal, and a refusal explains no timeout or other error of a check.
+        let unchecked_since = match report {
+            Some(report) if &*report.cause == CLOSED_CAUSE => self.unchecked_since.max(self.refused_at),
+            _ => self.unchecked_since,
+        };
         let must_leave = is_new
             && self.exclusion.is_none()
-            && now.duration_since(self.unchecked_since)
-                >= timing.address_check_interval() * SILENT_INTERVAL_COUNT;
+            && now.duration_since(unchecked_since) >= timing.address_check_interval() * SILENT_INTERVAL_COUNT;
         if must_leave {
             self.exclusion = Some(Exclusion { incarnation, next_request_at: now });
         }

@@ -47,7 +47,7 @@ struct StoreHealth {
     last_result_at: Option<Timestamp>,
     /// The first result after the last interruption.
     resumed_at: Option<Timestamp>,
-    /// The revision of the first result after the last error.
+    /// The revision of the first result after the last outage: errors, and a member timeout without a result.
     recovery_revision: Option<u64>,
     /// Set from an error until the next result: the time of the next attempt.
     retry_at: Option<Timestamp>,
@@ -242,8 +242,11 @@ impl Machine {
         if had_outage && let Some(view) = self.get_view_mut() {
             view.monitor.record_outage_end(now);
         }
+        // A wipe or a restore lowers the revisions.
+        let earlier_revision = self.store.recovery_revision.map(|earlier| earlier.min(revision));
+        self.store.recovery_revision =
+            if has_failed && had_outage { Some(revision) } else { earlier_revision };
         if has_failed {
-            self.store.recovery_revision = Some(revision);
             match &mut self.role {
                 Role::Joiner(joiner) => joiner.handle_interruption(now),
                 Role::Member(member) => member.view.monitor.restart_timers(now),
@@ -308,9 +311,15 @@ impl Machine {
         self.process.claimed_epoch = epoch;
     }
 
-    /// Records that the node is too busy to answer in time or refuses connections, so that missing checks say nothing about its address.
+    /// Records that the node is too busy to answer in time, so that missing checks say nothing about its address.
     pub fn record_overload(&mut self, now: Timestamp) {
         self.process.own_address.restart_timer(now);
+    }
+
+    /// Records that the node has closed a connection without an answer, so that reports with
+    /// [`CLOSED_CAUSE`](super::CLOSED_CAUSE) say nothing about its address.
+    pub fn record_refusal(&mut self, now: Timestamp) {
+        self.process.own_address.record_refusal(now);
     }
 
     /// Starts or continues a cluster-wide purge, which [`Output::FinishPurge`] answers under `id`. Requests with the same

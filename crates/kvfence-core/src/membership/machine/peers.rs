@@ -113,7 +113,8 @@ impl Machine {
         }
     }
 
-    /// Reports why an [`Output::CallPeer`] has no reply. The cause is only shown to operators.
+    /// Reports why an [`Output::CallPeer`] has no reply. Any `cause` but
+    /// [`CLOSED_CAUSE`](crate::membership::CLOSED_CAUSE) is only shown to operators.
     pub fn handle_peer_error(&mut self, call: &PeerCall, cause: &str) {
         if let Role::Member(member) = &mut self.role {
             member.handle_peer_error(call, cause);

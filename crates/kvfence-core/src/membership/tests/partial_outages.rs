@@ -16,7 +16,7 @@ fn set_store_reachable(cluster: &mut Cluster, indexes: Range<usize>, is_reachabl
 #[test]
 fn nodes_keep_their_epochs_however_many_get_the_store_back_first() {
     for (node_count, early_count) in [(2, 1), (6, 1), (6, 3), (6, 5), (24, 1), (24, 12), (24, 23)] {
-        for outage in [SECOND * 2, SECOND * 20] {
+        for outage in [SECOND * 7, SECOND * 20] {
             let mut cluster = Cluster::default().start(node_count);
             let epochs = cluster.list_serving_epochs();
             cluster.set_store_reachable(false);
@@ -59,7 +59,7 @@ fn majority_without_the_store_keeps_its_epochs_and_a_purge_announces_the_wait_fo
     let Ok(PurgeReply::Waiting(wait)) = cluster.call_purge(0, &create_request(2, false)) else {
         panic!("the purge does not wait for the members that have not applied it");
     };
-    assert_eq!(wait.cause, PurgeWaitCause::LostMembers { member_count: 3 });
+    assert_eq!(wait.cause, PurgeWaitCause::Leases);
     assert!(wait.remaining > SECOND * 200, "{wait:?}");
     cluster.set_store_reachable(true);
     assert!(cluster.complete_purge(0, &create_request(2, false)).0 < SECOND * 10);
@@ -78,6 +78,17 @@ fn node_that_stays_in_an_outage_leaves_the_ring_once_it_stops_serving() {
         let timeout = if has_crash { SECOND * 9 } else { DEFAULT_OUTAGE_LIMIT - SECOND * 30 };
         cluster.wait_until(timeout, |cluster| cluster.nodes[1].ring.members.len() == 3);
         assert_eq!(cluster.list_serving_epochs().len(), 3);
+    }
+}
+
+#[test]
+fn node_that_alone_stays_without_the_store_after_a_short_interruption_is_removed() {
+    for interruption in [SECOND * 2, SECOND * 4] {
+        let mut cluster = Cluster::default().start(4);
+        cluster.set_store_reachable(false);
+        cluster.run_for(interruption);
+        set_store_reachable(&mut cluster, 1..4, true);
+        cluster.wait_until(SECOND * 16, |cluster| cluster.read_ring().members.len() == 3);
     }
 }
 

@@ -252,28 +252,30 @@ impl Member {
         if has_stopped { Some(Timestamp::ZERO) } else { self.view.monitor.find_expiry_time(record) }
     }
 
-    /// Returns what the purge with `sequence` waits for beyond the leases, if anything.
+    /// Returns what the purge with `sequence` waits for beyond one lease, if anything.
     pub(super) fn find_long_wait(
         &self,
         sequence: u64,
         process: &Process,
         now: Timestamp,
     ) -> Option<PurgeWait> {
-        let blocking = self
+        let find_remaining_time = |record: Record<'_>| {
+            let is_blocking = self.find_acknowledged_sequence(record) < sequence;
+            let time = self.find_expiry_time(record).filter(|time| is_blocking && now < *time)?;
+            Some(time.duration_since(now) + FinalWaits::compute_duration(MAX_MEMBER_TIMEOUT))
+        };
+        let lost_times = Vec::from_iter(self.view.cache.iterate_lost().filter_map(find_remaining_time));
+        let lost_wait = lost_times.iter().max().map(|&remaining| PurgeWait {
+            cause: PurgeWaitCause::LostMembers { member_count: lost_times.len() as u32 },
+            remaining,
+        });
+        let promise_time = self
             .view
             .cache
-            .iterate_records()
-            .filter(|record| {
-                record.is_lost || self.view.monitor.serves_on_promises(record.registration.incarnation, now)
-            })
-            .filter(|record| self.find_acknowledged_sequence(*record) < sequence);
-        let expiry_times = Vec::from_iter(
-            blocking.filter_map(|record| self.find_expiry_time(record)).filter(|time| now < *time),
-        );
-        let lost_wait = expiry_times.iter().max().map(|time| PurgeWait {
-            cause: PurgeWaitCause::LostMembers { member_count: expiry_times.len() as u32 },
-            remaining: time.duration_since(now) + FinalWaits::compute_duration(MAX_MEMBER_TIMEOUT),
-        });
+            .iterate_members()
+            .filter(|record| self.view.monitor.serves_on_promises(record.registration.incarnation, now))
+            .filter_map(find_remaining_time)
+            .max();
         // A gap that has begun restarts the run.
         let run_wait = match now < self.lease.get_gap_time() {
             true => self.run.get_witness_time(self.find_hidden_duration(process)).duration_since(now),
@@ -290,7 +292,15 @@ impl Member {
         });
         // Only the operator ends the wait for a second ring.
         let waits = [lost_wait, witness_wait, sighting_wait].into_iter().flatten();
-        waits.max_by_key(|wait| (wait.cause == PurgeWaitCause::SecondRing, wait.remaining))
+        let wait = waits.max_by_key(|wait| (wait.cause == PurgeWaitCause::SecondRing, wait.remaining));
+        // For any other cause, callers recommend the operator's statement, which does not cover members.
+        let promise_time =
+            promise_time.filter(|_| wait.is_none_or(|wait| wait.cause != PurgeWaitCause::SecondRing));
+        let promise_wait = promise_time.map(|time| PurgeWait {
+            cause: PurgeWaitCause::Leases,
+            remaining: wait.map_or(time, |wait| wait.remaining.max(time)),
+        });
+        promise_wait.or(wait)
     }
 
     /// Returns what the last recorded purge waits for.
