@@ -39,6 +39,8 @@ One that has never evicted uses all of it, because the moves that need the room 
 The cost: if a node leaves for good, and a receiver fills before its first eviction, the leaver's oldest blocks are lost instead of the receiver's. They are then in the log.
 The count of evictions starts at zero in each process, so a restarted node is in that state until its stores evict again.
 
+**Nor does it bring that eviction forward.** Stores that fill such a disk displace the unused moved records first ([bug](bugs/stores-after-moves-evict-sole-copies.md)).
+
 **The drain counts copies, not decisions.** A scan repeats offers, and a purge ends a loss. The count is the unconfirmed copies that exist at the end, plus those that eviction or a failed read has removed since the
 node stopped taking blocks. The tier keeps its part as a running total, so the exit waits for no scan of the index.
 
@@ -65,5 +67,6 @@ Not measured: the amplification with a maximum age, and a real drive.
 - A drain of small blocks takes 1.1 to 1.8 times as long, probably for the second offers, so fewer of them move within a timeout.
 - A drive that stays out of use holds a drain for all of `--drain-timeout`, and a joiner in `transit`, though ready, for 60 minutes. Before, its blocks were declined at once.
 - Blocks that a receiver has in memory but has not written count as lost in a drain that times out.
-- An imported copy of which the node is no candidate is `not_found` until it has moved. The simulation's checks `MisplacedCopy` and `FalseMiss` exempt exactly those copies, and the histories check that they go.
+- An imported copy of which the node is no candidate is `not_found` until it has moved. The simulation's check `MisplacedCopy` exempts exactly those copies, and the histories check that they go.
+  `FalseMiss` also exempts a copy of the same key that another node commits during the call. Its first version exempted every copy of that key, which a reviewer (a model) found too weak.
 - The protocol has three more decisions, behind a capability. No stored format has changed.

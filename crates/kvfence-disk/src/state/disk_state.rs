@@ -48,6 +48,8 @@ pub struct DiskState {
     pub(super) first_fill_bytes: u64,
     pub(super) retention: Retention,
     pub(super) counters: Counters,
+    /// Whether a full drive or index has cost a record other than a moved one since the state was created.
+    pub(super) has_evicted: bool,
     /// See [`Self::get_lost_copy_count`].
     pub(super) lost_copy_count: u64,
     pub(super) ended_copies: VecDeque<EndedCopy>,
@@ -70,6 +72,7 @@ impl DiskState {
             first_fill_bytes: config.first_fill_bytes,
             retention: Retention::new(&config),
             counters: Counters::default(),
+            has_evicted: false,
             lost_copy_count: 0,
             ended_copies: VecDeque::new(),
             maintenance_cursor: 0,
@@ -93,12 +96,15 @@ impl DiskState {
         if let Some(slot) = self.index.find(name) {
             let record_bytes = self.index.count_record_bytes(slot);
             let entry = self.index.get_mut(slot);
-            let log = &self.drives[usize::from(entry.drive_index)].log;
+            let log = &mut self.drives[usize::from(entry.drive_index)].log;
             if entry.stage == Stage::Stored {
                 let idle_segment_count = log.sequence - entry.last_use.max(log.get_sequence(entry.offset));
                 self.retention.record_use(&name.namespace.tenant, record_bytes, idle_segment_count, log);
             }
             entry.last_use = log.sequence;
+            if entry.is_moved {
+                log.update_record(&mut self.index, slot, |index| index.get_mut(slot).is_moved = false);
+            }
         }
     }
 
@@ -213,12 +219,12 @@ impl DiskState {
     /// The only way in which an entry ends.
     pub(super) fn remove_entry(&mut self, slot: u32) {
         let entry = self.index.get(slot);
-        let drive = &mut self.drives[usize::from(entry.drive_index)];
+        let drive_index = usize::from(entry.drive_index);
         if entry.stage == Stage::Queued {
-            self.admission.budget.add(self.index.count_record_bytes(slot));
-            drive.dequeue_write(&mut self.index, slot);
+            self.refund_write(drive_index, self.index.count_record_bytes(slot));
+            self.drives[drive_index].dequeue_write(&mut self.index, slot);
         } else {
-            drive.log.remove_record(&mut self.index, slot);
+            self.drives[drive_index].log.remove_record(&mut self.index, slot);
         }
         self.index.remove(slot);
     }
@@ -252,13 +258,9 @@ impl DiskState {
         if self.index.get(slot).is_duplicate() {
             return self.remove_entry(slot);
         }
+        self.has_evicted |= self.index.is_slot_live(slot) && !self.index.get(slot).is_moved;
         self.counters.evicted_blocks += u64::from(self.index.is_slot_live(slot));
         self.end_entry(slot, EndCause::Capacity);
-    }
-
-    /// Whether a drive or the index has been full since the state was created.
-    pub(super) fn has_evicted(&self) -> bool {
-        self.counters.evicted_blocks > 0
     }
 
     /// Returns the oldest copy that the host has not taken.

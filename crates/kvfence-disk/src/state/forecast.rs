@@ -52,9 +52,10 @@ impl DiskState {
         let record_bytes = compute_record_bytes(namespace.block_bytes) as u64;
         self.admission.budget.advance(now);
         // Moves go from the most recent block to the oldest, so one must not displace another for the quota.
-        let held_bytes = self.index.get_usage(&namespace.tenant).record_bytes + pending_bytes;
-        let fits_quota =
-            limits.quota_bytes.is_none_or(|quota_bytes| held_bytes + record_bytes <= quota_bytes);
+        let fits_quota = limits.quota_bytes.is_none_or(|quota_bytes| {
+            self.index.count_kept_record_bytes(&namespace.tenant) + pending_bytes + record_bytes
+                <= quota_bytes
+        });
         let drive_index = match self.select_drive(placement, record_bytes) {
             Ok(drive_index) if self.is_writable && fits_quota => drive_index,
             _ => return MoveForecast::Refused,
@@ -87,7 +88,7 @@ impl DiskState {
     ) -> bool {
         let (drive, index_bytes) = (&self.drives[drive_index], self.config.index_bytes);
         let further_index_bytes = (pending_bytes / record_bytes + 1) * ENTRY_BYTES + PARTITION_BYTES;
-        self.has_evicted()
+        self.has_evicted
             || drive.queued_bytes + pending_bytes + record_bytes <= drive.log.count_spare_bytes(record_bytes)
                 && self.index.count_kept_memory_bytes() + further_index_bytes
                     <= index_bytes - index_bytes / INDEX_RESERVE_DIVISOR
@@ -102,6 +103,12 @@ impl DiskState {
             Stage::Stored if !drive.log.is_in_victim(entry.offset) => RecordState::Written,
             _ => RecordState::Pending,
         })
+    }
+
+    /// Whether the block with `id` has a record on a healthy drive, or `None` if it has no entry.
+    pub fn is_block_written(&self, id: BlockId) -> Option<bool> {
+        let entry = self.index.get(self.index.find_by_block_id(id)?);
+        Some(entry.stage == Stage::Stored && self.drives[usize::from(entry.drive_index)].is_healthy())
     }
 
     /// Whether the block with `id` has yet to be written, by a healthy drive with a queue of at most `max_queue_length`.

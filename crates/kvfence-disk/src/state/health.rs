@@ -17,6 +17,10 @@ pub const RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// The read rate is an average over about this many bytes.
 const RATE_WINDOW_BYTES: f64 = (256 << 20) as f64;
+/// The weight of a read also halves in this time, so that one slow read does not outlast a light load.
+const RATE_HALF_LIFE: Duration = Duration::from_secs(1);
+/// A drive without a read for this time has no rate, like a new one.
+const RATE_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A drive that is not healthy keeps its records, but gets no reads and no writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -92,12 +96,17 @@ pub(super) struct ReadMeter {
     pub(super) in_flight_bytes: u64,
     /// The last completion, or the start of the current busy period.
     progress_at: Timestamp,
+    /// The last completion that has counted towards the rate.
+    measured_at: Timestamp,
     read_bytes: f64,
     busy_seconds: f64,
 }
 
 impl ReadMeter {
     pub(super) fn begin_read(&mut self, byte_count: u64, now: Timestamp) {
+        if self.is_outdated(now) {
+            *self = Self::default();
+        }
         if self.in_flight_bytes == 0 {
             self.progress_at = now;
         }
@@ -105,19 +114,28 @@ impl ReadMeter {
     }
 
     pub(super) fn end_read(&mut self, byte_count: u64, now: Timestamp) {
-        let decay = RATE_WINDOW_BYTES / (RATE_WINDOW_BYTES + byte_count as f64);
+        let half_life_count = now.duration_since(self.measured_at).div_duration_f64(RATE_HALF_LIFE);
+        let decay = RATE_WINDOW_BYTES / (RATE_WINDOW_BYTES + byte_count as f64) / half_life_count.exp2();
         // One stall must not keep the estimate so high that no read is admitted that would correct it.
         let busy_time = Some(now.duration_since(self.progress_at)).filter(|&time| time < STALL_TIMEOUT);
         if let Some(busy_time) = busy_time {
             self.read_bytes = self.read_bytes * decay + byte_count as f64;
             self.busy_seconds = self.busy_seconds * decay + busy_time.as_secs_f64();
+            self.measured_at = self.measured_at.max(now);
         }
         self.progress_at = self.progress_at.max(now);
         self.in_flight_bytes -= byte_count;
     }
 
+    fn is_outdated(&self, now: Timestamp) -> bool {
+        self.in_flight_bytes == 0 && now.duration_since(self.progress_at) >= RATE_IDLE_TIMEOUT
+    }
+
     /// Returns the time for the reads in flight and `queued_bytes`, and at least the time since the last progress.
     pub(super) fn estimate_wait(&self, queued_bytes: u64, now: Timestamp) -> Duration {
+        if self.is_outdated(now) {
+            return Duration::ZERO;
+        }
         let seconds =
             (self.in_flight_bytes + queued_bytes) as f64 * self.busy_seconds / self.read_bytes.max(1.0);
         let silence =

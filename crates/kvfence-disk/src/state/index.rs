@@ -58,6 +58,8 @@ pub(super) struct Entry {
     /// Whether the host's memory lacks the block.
     pub(super) is_evicted: bool,
     pub(super) confirmation: Confirmation,
+    /// Whether the block is from another node, which may return with its own record, and has had no use here.
+    pub(super) is_moved: bool,
     serial: u64,
     partition_slot: u32,
     previous: u32,
@@ -104,6 +106,8 @@ pub(super) struct Partition {
     evicted_count: u64,
     /// The entries with [`Entry::is_sole_copy`].
     pub(super) sole_copy_count: u64,
+    /// The entries with [`Entry::is_duplicate`].
+    duplicate_count: u64,
 }
 
 impl Partition {
@@ -251,7 +255,9 @@ impl Index {
         let partition = &mut self.partitions[entry.partition_slot as usize];
         partition.evicted_count -= u64::from(entry.is_evicted);
         partition.sole_copy_count -= u64::from(entry.is_sole_copy());
+        partition.duplicate_count -= u64::from(entry.is_duplicate());
         update(entry);
+        partition.duplicate_count += u64::from(entry.is_duplicate());
         partition.evicted_count += u64::from(entry.is_evicted);
         partition.sole_copy_count += u64::from(entry.is_sole_copy());
     }
@@ -259,6 +265,15 @@ impl Index {
     /// Returns the index memory that remains if the duplicates are removed.
     pub(super) fn count_kept_memory_bytes(&self) -> u64 {
         self.count_memory_bytes() - self.duplicates.len() as u64 * ENTRY_BYTES
+    }
+
+    /// Returns the size of the tenant's records without its duplicates.
+    pub(super) fn count_kept_record_bytes(&self, tenant: &str) -> u64 {
+        let Some(tenant) = self.tenants.get(tenant) else { return 0 };
+        let partitions = tenant.partition_slots.values().map(|&slot| &self.partitions[slot as usize]);
+        let duplicate_bytes =
+            partitions.map(|partition| partition.duplicate_count * partition.count_record_bytes());
+        tenant.usage.record_bytes - duplicate_bytes.sum::<u64>()
     }
 
     pub(super) fn find_duplicate(&self) -> Option<u32> {
@@ -295,6 +310,7 @@ impl Index {
                     hasher,
                     evicted_count: 0,
                     sole_copy_count: 0,
+                    duplicate_count: 0,
                 }) as u32
             });
         self.last_serial += 1;
@@ -307,6 +323,7 @@ impl Index {
             stage: Stage::Queued,
             is_evicted: false,
             confirmation: Confirmation::None,
+            is_moved: false,
             serial: self.last_serial,
             partition_slot,
             previous: NO_SLOT,

@@ -31,10 +31,30 @@ struct Segment {
     records: EntryList,
     /// The size of its records without the duplicates.
     kept_bytes: u64,
+    /// The part of `kept_bytes` whose entries have `is_moved`.
+    moved_bytes: u64,
     pin_count: u32,
     /// The order in which the segments were opened, from 1. It is 0 for a free segment.
     sequence: u32,
     stream: Stream,
+}
+
+impl Segment {
+    fn add_bytes(&mut self, index: &Index, slot: u32) {
+        let byte_count = count_kept_bytes(index, slot);
+        self.kept_bytes += byte_count;
+        self.moved_bytes += byte_count * u64::from(index.get(slot).is_moved);
+    }
+
+    fn subtract_bytes(&mut self, index: &Index, slot: u32) {
+        let byte_count = count_kept_bytes(index, slot);
+        self.kept_bytes -= byte_count;
+        self.moved_bytes -= byte_count * u64::from(index.get(slot).is_moved);
+    }
+
+    fn is_written(&self, index: &Index) -> bool {
+        index.iter_list(&self.records).all(|slot| index.get(slot).stage == Stage::Stored)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -177,13 +197,40 @@ impl Log {
         can_copy: impl FnOnce(u64) -> bool,
     ) -> Option<EntryList> {
         assert!(!self.has_victim(), "another segment is being reclaimed");
-        let get_records = |segment_index: u32| &self.segments[segment_index as usize].records;
-        let &(kept_bytes, segment_index) = self.sparse_segments.iter().find(|&&(_, segment_index)| {
-            index.iter_list(get_records(segment_index)).all(|slot| index.get(slot).stage == Stage::Stored)
+        let is_written =
+            |&&(_, segment_index): &&(u64, u32)| self.segments[segment_index as usize].is_written(index);
+        let &(kept_bytes, segment_index) = self.sparse_segments.iter().find(is_written)?;
+        self.try_set_victim(segment_index, kept_bytes, can_copy)
+    }
+
+    /// Like [`Self::select_sparse_victim`], for the newest segment that is sparse without its moved records. A node sends
+    /// its least recently used blocks last.
+    pub(super) fn select_moved_victim(
+        &mut self,
+        index: &Index,
+        can_copy: impl FnOnce(u64) -> bool,
+    ) -> Option<EntryList> {
+        assert!(!self.has_victim(), "another segment is being reclaimed");
+        let (segment_index, copy_bytes) = self.used_indexes.values().rev().find_map(|&segment_index| {
+            let segment = &self.segments[segment_index as usize];
+            let copy_bytes = segment.kept_bytes - segment.moved_bytes;
+            let is_eligible = segment.moved_bytes > 0
+                && copy_bytes <= self.layout.segment_bytes / 2
+                && !self.is_head(segment_index)
+                && segment.is_written(index);
+            is_eligible.then_some((segment_index, copy_bytes))
         })?;
-        let records = *get_records(segment_index);
-        self.victim_index = (kept_bytes == 0 || can_copy(kept_bytes)).then_some(segment_index);
-        self.has_victim().then_some(records)
+        self.try_set_victim(segment_index, copy_bytes, can_copy)
+    }
+
+    fn try_set_victim(
+        &mut self,
+        segment_index: u32,
+        copy_bytes: u64,
+        can_copy: impl FnOnce(u64) -> bool,
+    ) -> Option<EntryList> {
+        self.victim_index = (copy_bytes == 0 || can_copy(copy_bytes)).then_some(segment_index);
+        self.has_victim().then_some(self.segments[segment_index as usize].records)
     }
 
     pub(super) fn find_oldest_record(&self) -> Option<u32> {
@@ -197,7 +244,7 @@ impl Log {
         index.get_mut(slot).offset = offset;
         self.update_segment(segment_index, |segment| {
             index.link(&mut segment.records, slot);
-            segment.kept_bytes += count_kept_bytes(index, slot);
+            segment.add_bytes(index, slot);
         });
         self.record_count += 1;
     }
@@ -206,21 +253,21 @@ impl Log {
         let segment_index = self.locate_segment(index.get(slot).offset);
         self.update_segment(segment_index, |segment| {
             index.unlink(&mut segment.records, slot);
-            segment.kept_bytes -= count_kept_bytes(index, slot);
+            segment.subtract_bytes(index, slot);
         });
         self.record_count -= 1;
         self.release_if_unused(segment_index);
     }
 
-    /// Calls `update`, which may change whether the entry in `slot` is a duplicate.
+    /// Calls `update`, which may change whether the entry in `slot` is a duplicate, or moved.
     pub(super) fn update_record(&mut self, index: &mut Index, slot: u32, update: impl FnOnce(&mut Index)) {
         if index.get(slot).stage == Stage::Queued {
             return update(index);
         }
         self.update_segment(self.locate_segment(index.get(slot).offset), |segment| {
-            segment.kept_bytes -= count_kept_bytes(index, slot);
+            segment.subtract_bytes(index, slot);
             update(index);
-            segment.kept_bytes += count_kept_bytes(index, slot);
+            segment.add_bytes(index, slot);
         });
     }
 

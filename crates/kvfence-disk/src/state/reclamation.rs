@@ -11,13 +11,19 @@ use super::log::{Log, Stream};
 const CREDIT_DIVISOR: u64 = 16;
 
 /// The work that remains for a drive's victim segment.
-#[derive(Default)]
 pub(super) struct Reclamation {
     pub(super) removals: Vec<EntryId>,
     /// Each with the bytes that it has taken from the budget. The last one is copied first.
     pub(super) copies: Vec<(EntryId, u64)>,
     /// The bytes that may be copied. Each victim adds half a segment.
-    credit_bytes: u64,
+    pub(super) credit_bytes: u64,
+}
+
+impl Default for Reclamation {
+    /// The credit begins at its limit, because the first segments of a file often hold a preload.
+    fn default() -> Self {
+        Self { removals: Vec::new(), copies: Vec::new(), credit_bytes: u64::MAX }
+    }
 }
 
 impl Reclamation {
@@ -27,7 +33,7 @@ impl Reclamation {
 
     /// Selects a sparse victim, and keeps all of its records but the duplicates. Returns `false` if there is none, or the
     /// budget lacks the bytes. Under pressure a copy is worth less than a new record, so a tier that `has_evicted` spends
-    /// only the upper half of the burst.
+    /// only the upper half of the burst. Any other gives up moved records next, without which it would still have room.
     pub(super) fn plan_compaction(
         &mut self,
         log: &mut Log,
@@ -40,10 +46,15 @@ impl Reclamation {
             true => admission.has_move_budget(byte_count),
             false => admission.budget.available_bytes >= byte_count,
         };
-        let Some(records) = log.select_sparse_victim(index, can_copy) else { return false };
+        let sparse_records = log.select_sparse_victim(index, can_copy);
+        let select_moved_records =
+            || (!has_evicted).then(|| log.select_moved_victim(index, can_copy)).flatten();
+        let Some(records) = sparse_records.or_else(select_moved_records) else { return false };
         for slot in index.iter_list(&records) {
             let (id, record_bytes) = (index.get_id(slot), index.count_record_bytes(slot));
-            if index.is_live(id) && !index.get(slot).is_duplicate() && admission.admit_copy(record_bytes) {
+            let entry = index.get(slot);
+            let is_kept = !entry.is_duplicate() && (sparse_records.is_some() || !entry.is_moved);
+            if index.is_live(id) && is_kept && admission.admit_copy(record_bytes) {
                 self.copies.push((id, record_bytes));
             } else {
                 self.removals.push(id);

@@ -14,7 +14,7 @@ use super::index::{EntryId, Stage, compute_hash};
 use super::log::{SegmentPin, Stream};
 use super::secrets::RecordSecret;
 use crate::block::{BlockInfo, BlockName, TenantLimits};
-use crate::layout::{PAGE_BYTES, compute_record_bytes};
+use crate::layout::{PAGE_BYTES, SECTOR_BYTES, compute_record_bytes};
 
 /// Small records are written together, up to this size.
 const BATCH_BYTES: u64 = PAGE_BYTES as u64;
@@ -147,6 +147,7 @@ impl DiskState {
         match self.admit_block(name, &info, cause, limits, now) {
             Ok(drive_index) => {
                 let slot = self.index.insert(name, info, drive_index);
+                self.index.get_mut(slot).is_moved = cause == WriteCause::Move;
                 self.drives[drive_index].queue_write(&mut self.index, slot);
                 Offer::Queued
             }
@@ -278,6 +279,7 @@ impl DiskState {
         // The quota would remove the oldest block first, so each of its uses would write it again.
         let tenant = &name.namespace.tenant;
         if self.index.get_usage(tenant).record_bytes > max_other_bytes
+            && self.index.count_kept_record_bytes(tenant) > max_other_bytes
             && self
                 .index
                 .find_oldest_of_tenant(tenant)
@@ -300,7 +302,8 @@ impl DiskState {
         if !self.admission.admit(name, record_bytes, cause, now) {
             return Err(Offer::OverBudget);
         }
-        let refusal = if (0..MAX_REMOVALS_PER_CALL)
+        // The record may replace ones of a single sector. The excess over a lowered quota is left to the maintenance.
+        let refusal = if (0..MAX_REMOVALS_PER_CALL + record_bytes as usize / SECTOR_BYTES)
             .all(|_| self.evict_above_quota(&name.namespace.tenant, max_other_bytes))
         {
             Offer::OverTenantLimit
@@ -309,8 +312,18 @@ impl DiskState {
         } else {
             return Ok(drive_index);
         };
-        self.admission.budget.add(record_bytes);
+        self.refund_write(drive_index, record_bytes);
         Err(refusal)
+    }
+
+    /// Returns the bytes of an admitted record that gets no offset to the first fill, or else to the budget.
+    pub(super) fn refund_write(&mut self, drive_index: usize, record_bytes: u64) {
+        let spent_bytes = self.config.first_fill_bytes - self.first_fill_bytes;
+        if self.is_first_fill(drive_index, 0) && record_bytes <= spent_bytes {
+            self.first_fill_bytes += record_bytes;
+        } else {
+            self.admission.budget.add(record_bytes);
+        }
     }
 
     /// Whether [`Config::first_fill_bytes`](super::Config::first_fill_bytes) pays for `byte_count` further bytes.
@@ -351,7 +364,7 @@ impl DiskState {
             return;
         }
         self.admission.budget.limit_burst(self.config.max_burst_bytes_when_full);
-        let has_evicted = self.has_evicted();
+        let has_evicted = self.has_evicted;
         let Drive { log, reclamation, .. } = &mut self.drives[drive_index];
         if is_index_full || !reclamation.plan_compaction(log, &self.index, &mut self.admission, has_evicted) {
             reclamation.plan(log, &self.index, &mut self.admission);

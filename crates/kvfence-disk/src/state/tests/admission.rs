@@ -194,3 +194,14 @@ fn a_tenant_whose_blocks_are_all_reused_goes_after_one_with_more_late_reuses() {
     }
     assert_eq!(fixture.state.get_admission_mode("mixed"), AdmissionMode::SecondUse);
 }
+
+#[test]
+fn blocks_that_leave_memory_unwritten_do_not_use_up_the_first_fill() {
+    let mut fixture = Fixture::new(Config::new(create_config(100, 10).drives, 1 << 30, 7));
+    for block in (0..2000).map(|number| Block::new("a", number)) {
+        fixture.offer(&block);
+        fixture.state.cancel_write(block.name());
+    }
+    fixture.store_blocks("a", 2000..2900);
+    assert_eq!(fixture.list_records("a", 2000..2900).len(), 900);
+}

@@ -80,7 +80,7 @@ fn moves_evict_only_after_a_write_of_a_client_has() {
         fixture.store_blocks("a", 0..40);
         let moved_count = fixture.move_blocks(100..200);
         assert!((24..40).contains(&moved_count) && fixture.count_records(0..40) == 40, "{moved_count}");
-        fixture.store_blocks("a", 40..60);
+        fixture.store_blocks("a", 40..90);
         assert_eq!(fixture.move_blocks(200..300), 100);
     }
 }
@@ -112,4 +112,36 @@ fn the_first_fill_pays_for_the_move_of_a_whole_segment() {
         fixture.state.predict_move(&block.namespace, block.info.placement, NO_LIMITS, 0, fixture.now);
     let offer = fixture.state.offer(block.name(), block.info, WriteCause::Move, NO_LIMITS, fixture.now);
     assert_eq!((forecast, offer), (MoveForecast::Queued(0), Offer::Queued));
+}
+
+#[test]
+fn stores_displace_the_last_unused_moved_records_before_the_first_eviction() {
+    let mut fixture = Fixture::new(create_config(20, 8));
+    fixture.store_blocks("a", 0..100);
+    let moved_count = fixture.move_blocks(1000..1100) as u64;
+    let used_block = Block::new("a", 1000 + moved_count - 10);
+    fixture.state.record_use(used_block.name(), true);
+    fixture.store_blocks("a", 100..124);
+    fixture.move_blocks(1100..1200);
+    assert_eq!((fixture.count_records(0..124), fixture.count_records(1000..1008)), (124, 8));
+    assert!(fixture.has_record(&used_block) && fixture.state.get_counters().evicted_blocks > 0);
+}
+
+#[test]
+fn duplicates_leave_their_part_of_the_quota_to_an_older_moved_block() {
+    let mut fixture = Fixture::new(create_config(10, 8));
+    let limits = TenantLimits { quota_bytes: Some(6 * BLOCK_BYTES), ..NO_LIMITS };
+    fixture.store_blocks("a", 10..16);
+    fixture.confirm_blocks(13..14, Confirmation::Written);
+    let results = [1, 0].map(|number| {
+        let (block, Fixture { state, now, .. }) = (Block::new("a", number), &mut fixture);
+        let forecast = state.predict_move(&block.namespace, block.info.placement, limits, 0, *now);
+        (forecast, state.offer(block.name(), block.info, WriteCause::Move, limits, *now))
+    });
+    assert_eq!(
+        results,
+        [(MoveForecast::Queued(0), Offer::Queued), (MoveForecast::Refused, Offer::OverTenantLimit)]
+    );
+    fixture.run_writes();
+    assert_eq!(fixture.list_records("a", 0..16), [1, 10, 11, 12, 14, 15]);
 }

@@ -199,3 +199,20 @@ fn a_block_that_leaves_memory_during_its_write_is_overloaded_until_that_ends() {
         assert_eq!(fixture.request_read(&block, 0).map(drop), expected);
     }
 }
+
+#[test]
+fn one_slow_read_does_not_outlast_an_idle_time_or_a_light_load() {
+    for (interval_milliseconds, read_count) in [(5000, 0), (100, 80)] {
+        let mut fixture = Fixture::new(create_config(16, 100));
+        fixture.store_blocks("a", 0..200);
+        for number in 0..=read_count {
+            let job = fixture.hold_read(&Block::new("a", number));
+            fixture.advance_time(Duration::from_millis(if number == 0 { 4000 } else { 1 }));
+            assert!(fixture.finish_read(job).result.is_ok());
+            fixture.advance_time(Duration::from_millis(interval_milliseconds));
+        }
+        (100..200).for_each(|number| _ = fixture.request_read(&Block::new("a", number), 0).unwrap());
+        let wait = fixture.state.estimate_read_wait(0, "a", u32::MAX, fixture.now);
+        assert!(wait < Duration::from_millis(500), "{wait:?} after {read_count} further reads");
+    }
+}

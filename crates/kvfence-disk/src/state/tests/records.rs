@@ -105,6 +105,7 @@ fn t11_a_failed_read_keeps_a_record_that_has_moved() {
 #[test]
 fn reclamation_keeps_the_most_recent_and_then_the_shallowest_half() {
     let mut fixture = Fixture::new(create_config(5, 8));
+    fixture.state.drives[0].reclamation.credit_bytes = 0;
     for number in 0..8 {
         let mut block = Block::new("a", number);
         block.info.position = 100 - number as u32;
@@ -303,4 +304,26 @@ fn a_block_that_is_committed_during_a_stall_is_written_after_it() {
     fixture.finish_write(stalled_job, WriteOutcome::Written);
     fixture.run_writes();
     assert_eq!(fixture.list_records("a", 0..4), [0, 1, 3]);
+}
+
+#[test]
+fn a_large_block_at_the_quota_replaces_as_many_small_ones_as_it_needs() {
+    let mut fixture = Fixture::new(create_config(10, 2048));
+    let limits = TenantLimits { quota_bytes: Some(2048 * BLOCK_BYTES), ..NO_LIMITS };
+    fixture.store_blocks("a", 0..2048);
+    let mut block = Block::new("a", 2048);
+    block.namespace.block_bytes = 1024 * SECTOR_BYTES;
+    let offer = fixture.state.offer(block.name(), block.info, WriteCause::Commit, limits, fixture.now);
+    assert_eq!((offer, fixture.list_records("a", 0..2048)[0]), (Offer::Queued, 1025));
+}
+
+#[test]
+fn the_first_wrap_copies_a_preload_that_is_in_use() {
+    let mut fixture = Fixture::new(create_config(100, 10));
+    fixture.store_blocks("a", 0..100);
+    for number in 100..1200 {
+        fixture.store_blocks("a", number..number + 1);
+        fixture.state.record_use(Block::new("a", number % 100).name(), false);
+    }
+    assert_eq!(fixture.list_records("a", 0..100).len(), 100);
 }

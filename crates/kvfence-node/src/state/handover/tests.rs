@@ -4,6 +4,7 @@ mod ages;
 mod cluster;
 mod disk_cluster;
 mod disk_histories;
+mod disk_stores;
 mod disks;
 mod drains;
 mod drives;

@@ -18,7 +18,7 @@ use kvfence_disk::state::{FinishedRead, ReadFailure, WaiterId};
 
 use super::block::{BlockName, CommittedBlock};
 use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK, State};
-use super::index::Insertion;
+use super::index::{Insertion, VictimRule};
 use crate::arena::Allocation;
 
 /// How [`BlockStore::request_reads`] has begun a block's read.
@@ -95,8 +95,11 @@ impl BlockStore {
 
     /// Returns memory for a read. It is erased first, because a hung drive would keep another block's bytes in it.
     pub fn allocate_read_buffer(&self, name: DiskName) -> Option<Allocation> {
-        let mut memory =
-            self.allocate(name.namespace.block_bytes, self.create_name(name.namespace, name.key).id, None)?;
+        let mut memory = self.allocate(
+            name.namespace.block_bytes,
+            self.create_name(name.namespace, name.key).id,
+            VictimRule::Any,
+        )?;
         memory.erase_stale_bytes(0);
         Some(memory)
     }
@@ -140,7 +143,7 @@ impl BlockStore {
         let (quota, mut victims) = (self.context.get_quota(tenant), Vec::new());
         while victims.len() < MAX_REMOVALS_PER_LOCK
             && quota.is_some_and(|quota| index.get_tenant_usage(tenant).count_held_bytes() as u64 > quota)
-            && let Some(victim) = index.evict_from_tenant(&partition, None)
+            && let Some(victim) = index.evict_from_tenant(&partition, VictimRule::Any)
         {
             self.context.counters.quota_evictions.inc_by((!victim.partition.is_purged()).into());
             victims.push(victim);

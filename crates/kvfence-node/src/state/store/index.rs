@@ -1,6 +1,9 @@
 //! The committed blocks, their eviction order and each tenant's share of the memory.
 
 mod causes;
+mod victims;
+
+pub(super) use victims::VictimRule;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -8,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kvfence_core::block_metadata::BlockMetadata;
-use kvfence_core::eviction::{BlockId, EvictionLimit, HitDensityPolicy, PutContext, UseHistory, UseKind};
+use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
 use kvfence_core::popularity::{Popularity, PopularityRank};
 use kvfence_core::time::Timestamp;
@@ -18,7 +21,7 @@ use serde::Serialize;
 use super::age::AgeOrigin;
 use super::block::{BlockHandle, CommittedBlock};
 use super::context::StoreContext;
-use super::disk_link::{DiskLink, UNWRITTEN_SHARE_DIVISOR};
+use super::disk_link::DiskLink;
 use super::partition::{Partition, PartitionBlocks, PartitionId};
 use super::receipts::{CopyReceipt, ReceiptTable};
 use super::removals::RemovalLog;
@@ -94,6 +97,8 @@ pub(super) struct Index {
     copy_serial: u64,
     /// The evicted blocks that had neither an entry in the disk tier nor a copy on a target.
     lost_copy_count: u64,
+    /// The policy's slot at which [`Self::find_written_block`] continues.
+    search_slot: usize,
 }
 
 impl Index {
@@ -113,12 +118,17 @@ impl Index {
             last_serial: 0,
             copy_serial: 0,
             lost_copy_count: 0,
+            search_slot: 0,
         }
     }
 
     /// Returns a number that is greater than all earlier ones, for commit ids and partition ids.
     pub(super) fn issue_serial(&mut self) -> u64 {
         self.last_serial += 1;
+        self.last_serial
+    }
+
+    pub(super) fn get_last_serial(&self) -> u64 {
         self.last_serial
     }
 
@@ -418,52 +428,6 @@ impl Index {
     /// Removes one purged block.
     pub(super) fn remove_purged(&mut self) -> Option<Arc<CommittedBlock>> {
         self.remove_for(self.find_oldest(*self.purged_partitions.first()?)?, RemovalCause::Purge)
-    }
-
-    /// Removes a purged block, a copy that a target holds too, or else the policy's next victim among all blocks,
-    /// unless `limit` excludes that.
-    pub(super) fn evict(&mut self, limit: Option<EvictionLimit>) -> Option<Arc<CommittedBlock>> {
-        self.remove_purged().or_else(|| {
-            let select_victim =
-                || Some(self.spare_unwritten_block(self.blocks.select_victim(limit)?, None, self.total));
-            self.remove_for(
-                self.receipts.find_redundant_copy(None).or_else(select_victim)?,
-                RemovalCause::Memory,
-            )
-        })
-    }
-
-    /// Like [`Self::evict`], among the blocks of the tenant of `partition`.
-    pub(super) fn evict_from_tenant(
-        &mut self,
-        partition: &Partition,
-        limit: Option<EvictionLimit>,
-    ) -> Option<Arc<CommittedBlock>> {
-        let tenant = partition.version.tenant;
-        let id = match self.tenants.get(&partition.namespace.tenant)?.purged_partitions.first() {
-            Some(&purged_id) => self.find_oldest(purged_id),
-            None => self.receipts.find_redundant_copy(Some(tenant)).or_else(|| {
-                let victim = self.blocks.select_tenant_victim(tenant, limit)?;
-                Some(self.spare_unwritten_block(
-                    victim,
-                    Some(tenant),
-                    self.get_tenant_usage(&partition.namespace.tenant),
-                ))
-            }),
-        };
-        self.remove_for(id?, RemovalCause::Quota)
-    }
-
-    /// Returns `victim`, or another block of `tenant` if its write is imminent. `usage` is that of the blocks that compete.
-    fn spare_unwritten_block(&self, victim: BlockId, tenant: Option<u64>, usage: Usage) -> BlockId {
-        let Some(disk) = self.disk().map(DiskLink::lock) else { return victim };
-        let footprint = self.get(victim).expect("a victim is in memory").partition.footprint;
-        let max_queue_length = usage.count_held_bytes().div_ceil(footprint * UNWRITTEN_SHARE_DIVISOR) as u64;
-        let is_spared = |id| disk.is_write_imminent(id, max_queue_length);
-        is_spared(victim)
-            .then(|| self.blocks.select_other_victim(tenant, is_spared))
-            .flatten()
-            .unwrap_or(victim)
     }
 
     /// Returns the oldest block of a partition.

@@ -8,6 +8,7 @@ use parking_lot::MutexGuard;
 use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
 use super::claims::abort_put;
 use super::index::Index;
+use super::index::VictimRule;
 use super::partition::Partition;
 use crate::evidence::RemovalCause;
 
@@ -70,7 +71,7 @@ impl BlockStore {
         let block_count = self.run_in_batches(|index| {
             let usage = index.get_tenant_usage(tenant);
             let is_exceeded = usage.count_held_bytes() as u64 > quota && usage.purged_bytes == 0;
-            is_exceeded.then(|| index.evict_from_tenant(partition, None))?
+            is_exceeded.then(|| index.evict_from_tenant(partition, VictimRule::Any))?
         });
         self.context.counters.quota_evictions.inc_by(block_count);
     }

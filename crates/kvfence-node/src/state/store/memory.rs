@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use kvfence_core::eviction::{BlockId, EvictionLimit};
+use kvfence_core::eviction::BlockId;
 
 use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
+use super::index::VictimRule;
 use crate::arena::{Allocation, PAGE_BYTES, compute_footprint};
 
 /// One reservation evicts at most this many blocks whose memory readers still hold.
@@ -18,7 +19,7 @@ const MAX_EMPTY_ATTEMPTS: usize = 4;
 
 /// What one reservation may evict.
 struct EvictionBudget {
-    limit: Option<EvictionLimit>,
+    rule: VictimRule,
     /// The number of its victims whose memory readers still hold.
     pinned_count: usize,
 }
@@ -26,14 +27,9 @@ struct EvictionBudget {
 impl BlockStore {
     /// Allocates a block's memory. If bytes are lacking it evicts, and if only whole pages are
     /// lacking it compacts, so that a change of the block size evicts no more than it needs.
-    pub(super) fn allocate(
-        &self,
-        byte_count: usize,
-        id: BlockId,
-        limit: Option<EvictionLimit>,
-    ) -> Option<Allocation> {
+    pub(super) fn allocate(&self, byte_count: usize, id: BlockId, rule: VictimRule) -> Option<Allocation> {
         let arena = &self.context.arena;
-        let mut budget = EvictionBudget { limit, pinned_count: 0 };
+        let mut budget = EvictionBudget { rule, pinned_count: 0 };
         let shared_guard = self.allocation_lock.read();
         for attempt in 0..=CONCURRENT_ATTEMPT_COUNT {
             if let Some(memory) = arena.allocate(byte_count, id) {
@@ -92,7 +88,7 @@ impl BlockStore {
         while lacking_bytes > 0
             && victims.len() < MAX_REMOVALS_PER_LOCK
             && budget.pinned_count < MAX_PINNED_VICTIM_COUNT
-            && let Some(victim) = state.index.evict(budget.limit)
+            && let Some(victim) = state.index.evict(budget.rule)
         {
             match Arc::strong_count(&victim) {
                 1 => lacking_bytes = lacking_bytes.saturating_sub(victim.partition.footprint),

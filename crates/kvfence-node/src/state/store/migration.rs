@@ -117,6 +117,11 @@ impl BlockStore {
         self.state.lock().index.get_copy_serial()
     }
 
+    /// Returns a number that the commit id of each later copy exceeds, and that of no present one.
+    pub fn get_last_serial(&self) -> u64 {
+        self.state.lock().index.get_last_serial()
+    }
+
     /// Passes each copy that is not purged to `visit`, with whether it is from an earlier epoch. It holds the store's lock
     /// throughout, so it is for checkers.
     pub fn visit_copies(&self, mut visit: impl FnMut(&Namespace, &BlockKey, Placement, bool)) {

@@ -8,6 +8,7 @@ use kvfence_core::message::Refusal;
 
 use super::block_store::{BlockStore, State};
 use super::claims::{Abortable, PutHandle};
+use super::index::VictimRule;
 use super::put::NotReserved;
 use super::reservation::{BlockSource, ClaimGuard, ClaimStage, OpenPut, Reservation};
 use crate::arena::Allocation;
@@ -74,17 +75,13 @@ impl BlockStore {
         if claim.stage == ClaimStage::Deferred {
             self.charge_claim(claim)?;
         }
-        let (block_bytes, limit) = (
-            claim.partition.namespace.block_bytes,
-            claim.source.get_eviction_limit(self.context.disk().is_some()),
-        );
-        self.allocate(block_bytes, claim.id, limit).ok_or(NotReserved::Refused(Refusal::OutOfMemory))
+        let (block_bytes, rule) = (claim.partition.namespace.block_bytes, claim.source.get_victim_rule());
+        self.allocate(block_bytes, claim.id, rule).ok_or(NotReserved::Refused(Refusal::OutOfMemory))
     }
 
     /// Counts `claim` as memory of its tenant, and evicts as many of the tenant's blocks as its quota requires.
     fn charge_claim(&self, claim: &mut ClaimGuard) -> Result<(), NotReserved> {
-        let (partition, mut limit) =
-            (&claim.partition, claim.source.get_eviction_limit(self.context.disk().is_some()));
+        let (partition, mut rule) = (&claim.partition, claim.source.get_victim_rule());
         let (tenant, footprint) = (&partition.namespace.tenant, partition.footprint);
         let quota = self.context.get_quota(tenant);
         let lacks_room =
@@ -105,7 +102,7 @@ impl BlockStore {
             });
         }
         // An open put of the same call goes before a committed block that precedes it.
-        if let Some(EvictionLimit::Put(context)) = &mut limit
+        if let VictimRule::Limited(EvictionLimit::Put(context)) = &mut rule
             && let Some((position, _)) =
                 claim.find_store_position().and_then(|own| claims.find_deepest_charge(own))
         {
@@ -114,7 +111,7 @@ impl BlockStore {
         // The excess over a lowered quota is left to the maintenance.
         let mut evicted_bytes = 0;
         while evicted_bytes < footprint && lacks_room(index.get_tenant_usage(tenant).count_held_bytes()) {
-            let victim = index.evict_from_tenant(partition, limit);
+            let victim = index.evict_from_tenant(partition, rule);
             let victim = victim.ok_or(NotReserved::Refused(Refusal::QuotaExceeded))?;
             self.context.counters.quota_evictions.inc_by((!victim.partition.is_purged()).into());
             evicted_bytes += victim.partition.footprint;

@@ -18,7 +18,7 @@ use super::age::AgeOrigin;
 use super::block::CommittedBlock;
 use super::block_store::{BlockStore, State};
 use super::claims::{Abortable, Progress, StorePosition};
-use super::index::Insertion;
+use super::index::{Insertion, VictimRule};
 use super::partition::Partition;
 use super::replica_table::ReplicaSource;
 use super::ring_view::TargetCheck;
@@ -35,14 +35,13 @@ pub(super) enum BlockSource {
 }
 
 impl BlockSource {
-    /// With `has_disk`, the blocks that a writer evicts are on their way to a drive, so its store call loses none.
-    pub(super) fn get_eviction_limit(&self, has_disk: bool) -> Option<EvictionLimit> {
+    pub(super) fn get_victim_rule(&self) -> VictimRule {
         match *self {
-            Self::Writer(context) => (!has_disk).then_some(EvictionLimit::Put(context)),
+            Self::Writer(context) => VictimRule::Limited(EvictionLimit::Put(context)),
             Self::Node(metadata) | Self::Replica(ReplicaSource { metadata, .. }) => {
-                Some(EvictionLimit::Move(metadata.history))
+                VictimRule::Limited(EvictionLimit::Move(metadata.history))
             }
-            Self::NodeToDisk(_) => None,
+            Self::NodeToDisk(_) => VictimRule::WrittenFirst,
         }
     }
 }

@@ -219,3 +219,33 @@ fn restart_beside_disks_that_evict_loses_no_further_block() {
     cluster.settle_on_disks();
     assert_eq!(cluster.count_absent_blocks(BLOCK_COUNT), absent_count, "the restart has evicted records");
 }
+
+/// The leaver has the blocks of a tenant with a disk quota of 0 in memory, and `BLOCK_COUNT` others mostly on disk.
+fn assert_drain_counts_memory_only_blocks(mut cluster: Cluster, receiver_block_count: u64) {
+    let mut policies = Policies::default();
+    policies.disk_quotas.tenants.insert("small".into(), 0);
+    cluster.nodes.iter().for_each(|node| _ = node.context.set_policies(policies.clone()));
+    let tenant = std::mem::replace(&mut cluster.namespace.tenant, "small".into());
+    (0..16).for_each(|number| cluster.put_block(0, number));
+    (16..16 + receiver_block_count).for_each(|number| cluster.put_block(1, number));
+    cluster.record_reads(1, &Vec::from_iter((16..16 + receiver_block_count).map(create_key)).repeat(5));
+    let small_tenant = std::mem::replace(&mut cluster.namespace.tenant, tenant);
+    let (_, logged_count) = cluster.drain_node(0);
+    assert_eq!(cluster.count_absent_blocks(BLOCK_COUNT), 0);
+    cluster.namespace.tenant = small_tenant;
+    let lost_count = (0..16).filter(|&number| !cluster.has_block(1, number)).count();
+    assert!(lost_count <= logged_count, "the log lacks lost blocks: {logged_count} of {lost_count}");
+}
+
+#[test]
+fn blocks_from_disk_evict_no_block_that_the_same_drain_has_moved_to_memory_only() {
+    assert_drain_counts_memory_only_blocks(create_cluster(2, 1), 0);
+}
+
+#[test]
+#[should_panic(expected = "the log lacks lost blocks")]
+fn drain_counts_the_blocks_that_it_displaces_from_a_memory_without_records() {
+    let mut cluster = create_cluster(2, 1);
+    cluster.settle_on_disks();
+    assert_drain_counts_memory_only_blocks(cluster, 108);
+}

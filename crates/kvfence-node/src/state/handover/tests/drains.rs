@@ -1,5 +1,6 @@
 //! A node leaves only once its blocks have receipts, or can get none.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfence_core::message::CommitOutcome;
@@ -166,4 +167,37 @@ fn copy_that_the_receiver_already_has_takes_the_uses_of_the_drained_one() {
     });
     assert_eq!(found.history, expected.history);
     assert!(found.popularity > expected.popularity / 2, "{found:?}");
+}
+
+#[test]
+#[should_panic(expected = "the drain has kept its slow receiver")]
+fn drain_passes_a_receiver_with_a_slow_link_if_another_target_is_idle() {
+    let mut cluster = Cluster::new(3);
+    cluster.namespace.block_bytes = 128 << 10;
+    let numbers = Vec::from_iter((0..).filter(|&number| cluster.list_targets(number)[0] == 0).take(200));
+    numbers.iter().for_each(|&number| cluster.put_block(0, number));
+    cluster.start_drain(0);
+    let (deadline, mut slow_pulls) = (cluster.now + DRAIN_TIMEOUT, Vec::new());
+    while cluster.now < deadline {
+        cluster.read_rings();
+        for index in [0, 2] {
+            cluster.poll_node(index).into_iter().for_each(|exchange| cluster.run_exchange(index, exchange));
+        }
+        // Each pull of node 1 gets one reply in a step.
+        slow_pulls.extend(cluster.poll_node(1).into_iter().map(|pull| (pull, VecDeque::new())));
+        for (pull, replies) in &mut slow_pulls {
+            if let Some(request) = replies.is_empty().then(|| pull.poll_request(cluster.now)).flatten() {
+                replies.extend(cluster.answer_request(pull, request));
+            }
+            cluster.deliver_replies(pull, Vec::from_iter(replies.pop_front()), Some(cluster.get_lease(1)));
+        }
+        slow_pulls
+            .extract_if(.., |(pull, _)| pull.is_finished())
+            .for_each(|(pull, _)| pull.finish(cluster.now));
+        cluster.now += SECOND / 2;
+    }
+    let lost_count =
+        numbers.into_iter().filter(|&number| !(1..3).any(|index| cluster.has_block(index, number))).count();
+    assert!(cluster.count_blocks(1) > 0, "the slow receiver has made no progress");
+    assert_eq!(lost_count, 0, "the drain has kept its slow receiver");
 }

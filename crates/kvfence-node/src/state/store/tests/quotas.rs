@@ -96,3 +96,41 @@ fn leading_blocks_take_the_quota_from_later_ones_that_arrive_first() {
         assert_eq!(list_hits(&store), [0, 1, 2, 3]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the conversation has evicted its own prefix")]
+fn conversation_that_grows_beyond_the_quota_keeps_its_leading_blocks() {
+    let (store, namespace) = (create_store_with_quota(), create_namespace("acme", BLOCK_BYTES));
+    for number in 0..12 {
+        (0..number).take_while(|&earlier| read_block(&store, &namespace, earlier)).for_each(drop);
+        let batch = create_batch(&namespace, number..number + 1, 0);
+        let request = create_reserve_request(&batch, Some(number as u32), number + 1);
+        let result = store.reserve_run(&request, START, || true).unwrap().results.remove(0);
+        _ = result.map(|reservation| write_and_commit(reservation, &namespace, number));
+    }
+    assert_eq!(list_hits(&store), [0, 1, 2, 3], "the conversation has evicted its own prefix");
+}
+
+#[test]
+#[should_panic(expected = "a store call below the quota was refused")]
+fn store_call_below_a_quota_that_is_full_of_reused_blocks_succeeds() {
+    let store = create_store_with_policies(8 * MIB, create_quota_policies(Some(128 * 4096), &[]));
+    let namespace = create_namespace("acme", 4096);
+    let store_missing_blocks = |first_number: u64, block_count: u64| {
+        let is_refused = |&position: &u64| {
+            let number = first_number + position;
+            let batch = create_batch(&namespace, number..number + 1, 0);
+            let request = create_reserve_request(&batch, Some(position as u32), first_number);
+            !read_block(&store, &namespace, number) && {
+                let result = store.reserve_run(&request, START, || true).unwrap().results.remove(0);
+                write_and_commit(result.unwrap(), &namespace, number) != CommitOutcome::Committed
+            }
+        };
+        (0..block_count).filter(is_refused).count()
+    };
+    for round in 1..=30 {
+        store_missing_blocks(1000 * round, 8);
+        (1..=16).for_each(|index| _ = store_missing_blocks(8 * index, 8));
+    }
+    assert_eq!(store_missing_blocks(1 << 20, 102), 0, "a store call below the quota was refused");
+}

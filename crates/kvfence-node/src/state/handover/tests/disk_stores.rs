@@ -1,0 +1,77 @@
+//! Stores that exceed a node's memory before its drive has written them.
+
+use std::time::Duration;
+
+use kvfence_core::message::{CommitOutcome, Purpose};
+
+use super::SECOND;
+use super::cluster::Cluster;
+use super::disk_cluster::{BLOCK_BYTES, create_disk_config};
+use crate::state::store::Policies;
+use crate::test_support::{create_key, create_reserve_request};
+
+const BLOCK_COUNT: u64 = 300;
+
+fn create_node(quota_blocks: Option<u64>, stall_duration: Duration) -> Cluster {
+    let cluster = Cluster::with_disks(1, create_disk_config(1, 4 * BLOCK_COUNT), 0);
+    let mut policies = Policies::default();
+    policies.quotas.default = quota_blocks.map(|count| count * BLOCK_BYTES as u64);
+    cluster.nodes[0].context.set_policies(policies);
+    cluster.stall_drives(0, stall_duration);
+    cluster
+}
+
+/// Stores blocks in calls of `call_length`. Returns those that were committed, and the hits 2 s later.
+fn store_blocks(
+    mut cluster: Cluster,
+    numbers: impl Iterator<Item = u64>,
+    call_length: u64,
+) -> (Vec<u64>, Vec<u64>) {
+    let is_committed = |&number: &u64| {
+        let (batch, position) = (cluster.create_batch(0, number..number + 1), (number % call_length) as u32);
+        let request = create_reserve_request(&batch, Some(position), 1 + number / call_length);
+        let mut run = cluster.nodes[0].store.reserve_run(&request, cluster.now, || true).unwrap();
+        let outcome = run.results.remove(0).map(|reservation| cluster.commit_block(reservation, number));
+        cluster.run_disk_jobs(0);
+        outcome == Ok(CommitOutcome::Committed)
+    };
+    let committed = numbers.filter(is_committed).collect();
+    cluster.run_for(2 * SECOND);
+    let is_hit = |&number: &u64| {
+        cluster.nodes[0]
+            .store
+            .probe(&cluster.namespace, &create_key(number), Purpose::Recheck, cluster.now)
+            .is_some()
+    };
+    (committed, (0..BLOCK_COUNT).filter(is_hit).collect())
+}
+
+#[test]
+fn store_call_evicts_its_own_blocks_only_once_they_are_written() {
+    for (quota_blocks, memory_blocks) in [(Some(32), 32), (None, 128)] {
+        for (stall_duration, expected_count) in [(Duration::ZERO, BLOCK_COUNT), (SECOND, memory_blocks)] {
+            let expected = Vec::from_iter(0..expected_count);
+            let result = store_blocks(create_node(quota_blocks, stall_duration), 0..BLOCK_COUNT, BLOCK_COUNT);
+            assert_eq!(result, (expected.clone(), expected));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "committed blocks were never written")]
+fn store_calls_that_outrun_the_drive_lose_no_committed_block() {
+    let (committed, hits) = store_blocks(create_node(None, SECOND), 0..BLOCK_COUNT, 10);
+    assert!(committed == hits, "{} committed blocks were never written", committed.len() - hits.len());
+}
+
+/// The leading block needs the memory of the last one, and cannot wait for a write.
+#[test]
+#[should_panic(expected = "committed blocks were never written")]
+fn store_call_above_the_quota_loses_no_committed_block_to_a_leading_one_that_arrives_late() {
+    let (committed, hits) = store_blocks(create_node(Some(8), SECOND), (1..9).chain([0]), BLOCK_COUNT);
+    assert!(
+        committed.len() == hits.len(),
+        "{} committed blocks were never written",
+        committed.len() - hits.len()
+    );
+}

@@ -1,0 +1,10 @@
+# A drain evicted the blocks that it had just moved
+
+- **Found by** an independent tester (a model).
+- **Symptom.** 104 of 616 blocks of a tenant at its disk quota were `not_found` after "the drain is complete".
+- **Cause.** The receiver confirmed them from memory, because its disk refused them. The same drain's blocks from disk could evict any block, and flushed that memory.
+- **Fix.** If such a block would evict one without a record, it evicts one with a record instead. The same run now loses none.
+- **Test.** `blocks_from_disk_evict_no_block_that_the_same_drain_has_moved_to_memory_only`.
+- **Rejected.** `Declined` for those blocks would make the count cover them. But they would still be lost, and the receipt would not carry the receiver's higher age.
+- **Cost.** Up to 1,024 lookups for each such eviction, and the replacement can be a popular block, which is then read from disk once.
+- **Open.** If that search finds no block with a record, the first victim goes, and the log does not count it: `drain_counts_the_blocks_that_it_displaces_from_a_memory_without_records`.
