@@ -412,8 +412,12 @@ impl World {
     fn check_misses(&mut self) {
         for miss in std::mem::take(&mut self.context.checker.misses) {
             if !self.context.checker.may_have_lost_blocks_since(miss.started_at) {
-                let is_held = self.nodes.values().any(|node| node.has_findable_copy(&miss, &self.context))
-                    && !self.nodes.values().any(|node| node.was_moving_import(&miss));
+                // No reader can find a misplaced import, or the copy that it becomes during the call.
+                let has_moving_import = self.nodes.values().any(|node| node.was_moving_import(&miss));
+                let is_held = self.nodes.values().any(|node| {
+                    node.has_findable_copy(&miss, &self.context)
+                        && (!has_moving_import || node.had_copy_throughout(&miss, &self.context))
+                });
                 self.context.checker.counters.checked_miss_count += 1;
                 self.context.checker.report_if(is_held, Violation::FalseMiss);
             }

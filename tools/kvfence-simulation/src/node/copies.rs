@@ -25,11 +25,14 @@ pub(super) struct CopyCheck {
     checked_placements: HashSet<Placement>,
     /// The imported copies of which the node is no candidate, each with the true time at which it was gone.
     moving_imports: HashMap<BlockKey, Option<Duration>>,
+    /// The store's epoch and last serial number after each change, with the true time.
+    serial_history: Vec<(Duration, (Epoch, u64))>,
 }
 
 impl CopyCheck {
     pub(super) fn set_ring(&mut self, ring: Arc<Ring>) {
-        *self = Self { ring, moving_imports: std::mem::take(&mut self.moving_imports), ..Self::default() };
+        let Self { moving_imports, serial_history, .. } = std::mem::take(self);
+        *self = Self { ring, moving_imports, serial_history, ..Self::default() };
     }
 }
 
@@ -39,8 +42,12 @@ impl Node {
     pub fn check_copies(&mut self, context: &mut Context) {
         let Some(store) = self.state.get_store() else { return };
         let serial = if context.settings.memory <= SHARED_MEMORY { store.get_copy_serial() } else { 0 };
-        let CopyCheck { ring, ranking, checked_state, checked_placements, moving_imports } =
+        let CopyCheck { ring, ranking, checked_state, checked_placements, moving_imports, serial_history } =
             &mut self.copy_check;
+        let last_serial = (store.epoch(), store.get_last_serial());
+        if serial_history.last().is_none_or(|&(_, previous)| previous != last_serial) {
+            serial_history.push((context.network.now, last_serial));
+        }
         if *checked_state == Some((store.epoch(), serial)) || self.state.get_move_progress().is_scan_pending {
             return;
         }
@@ -66,6 +73,21 @@ impl Node {
     pub fn was_moving_import(&self, miss: &Miss) -> bool {
         let gone_at = self.copy_check.moving_imports.get(&miss.key);
         gone_at.is_some_and(|gone_at| gone_at.is_none_or(|time| time >= miss.started_at))
+    }
+
+    /// Whether the node's copy is no import on its way, and has been here since before the call of `miss`.
+    pub fn had_copy_throughout(&self, miss: &Miss, context: &Context) -> bool {
+        let history = &self.copy_check.serial_history;
+        let earlier = &history[..history.partition_point(|&(time, _)| time < miss.started_at)];
+        let (Some(store), Some(&(_, (epoch, serial)))) = (self.state.get_store(), earlier.last()) else {
+            return false;
+        };
+        let namespace = Namespace { block_bytes: PAYLOAD_BYTES, ..miss.namespace.clone() };
+        let commit =
+            store.probe(&namespace, &miss.key, Purpose::Recheck, context.network.read_clock(self.host));
+        !self.was_moving_import(miss)
+            && epoch == store.epoch()
+            && commit.is_some_and(|commit| commit.id.0 <= serial)
     }
 
     /// Whether the node keeps a copy from before the call of `miss` under the store's ring.
