@@ -250,13 +250,18 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [Damaged payload from a replica failed a restore](damaged-replica-failed-a-restore.md)
 - [A dead oldest member stopped all joins](dead-oldest-member-stops-joins.md)
 - [An adapter that is turned off still changes its engine](disabled-adapter-changes-engine.md)
+- [A disk quota refused large blocks after small ones](disk-quota-refuses-larger-blocks.md)
+- [A drain evicted the blocks that it had just moved](drain-evicts-its-own-moved-blocks.md)
 - [A drain logged success after it had lost blocks on disk](drain-log-hides-lost-records.md)
 - [A draining node refused reads that fitted its link](drain-refuses-reads-that-fit.md)
 - [One drive's fault lost the blocks of healthy drives in a move](drive-fault-declines-moves.md)
+- [Blocks that were never written used up the first fill](dropped-blocks-use-up-the-first-fill.md)
 - [A move to a node that had the block dropped its uses](duplicate-move-drops-uses.md)
+- [Duplicates made a receiver decline blocks that fit its disk quota](duplicates-fill-the-disk-quota.md)
 - [Nodes with an etcd user did not reconnect, or join through the gRPC proxy](etcd-authentication.md)
 - [The interpreter aborted at exit while a call ran Python code](exit-during-python-code.md)
 - [A node dropped its blocks when its heartbeats became slow](first-slow-heartbeat.md)
+- [The first wrap of a file dropped a preload that was in use](first-wrap-drops-used-records.md)
 - [A child that was forked during a name lookup never resolved a name](fork-during-name-lookup.md)
 - [The engine hangs between two segments of a load](hang-between-segments.md)
 - [A hit within a window chunk reads zeros](hit-within-window-chunk.md)
@@ -284,11 +289,14 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [A rolling restart lost blocks although each node kept its disk](rolling-restart-evicts-sole-copies.md)
 - [Two engines share one host buffer](shared-host-buffer.md)
 - [A node with a shorter member timeout got no promises in time](short-member-timeout-gets-no-promises.md)
+- [One slow read made an idle node refuse restores](slow-read-outlasts-idle-time.md)
 - [A slow etcd prevented removals and purges](slow-store-prevents-removals.md)
 - [The first node that got etcd back emptied the cache](staggered-end-of-an-outage.md)
 - [A node deleted another program's file](start-deleted-a-foreign-file.md)
 - [State times ignored the offset between two clocks](state-time-clock-offset.md)
 - [`--old-nodes-stopped` covered later losses and other tenants](statement-outlives-its-ring.md)
+- [A store evicted its own blocks before their write](store-evicts-its-unwritten-blocks.md)
+- [Stores during a rolling restart evicted sole copies](stores-after-moves-evict-sole-copies.md)
 - [One stream took all slots of a small ring](stream-took-all-slots.md)
 - [A temporary fault during a restart lost the disk](temporary-fault-lost-the-disk.md)
 - [A vote prevented promises for the rest of an epoch](vote-outlives-silence.md)
