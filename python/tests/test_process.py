@@ -2,11 +2,13 @@
 
 import asyncio
 import multiprocessing
+import os
 import select
 import socket
 import threading
 from collections.abc import Callable
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from support import (
@@ -65,6 +67,54 @@ def test_children_of_a_busy_parent_reconnect(client: kvfence.Client, identity: k
             thread.join()
     assert results
     assert all(results)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "os.fork() or os._exit(0)",
+        pytest.param(
+            "subprocess.run(['true'], user=os.getuid())",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="waits with the GIL"),
+        ),
+    ],
+)
+def test_fork_during_a_name_lookup_does_not_delay_calls(tmp_path: Path, statement: str) -> None:
+    # glibc reads `RESOLV_HOST_CONF` in the first lookup, which therefore lasts until the pipe is closed.
+    os.mkfifo(pipe_path := tmp_path / "host.conf")
+    source = f"""
+import os, subprocess, threading, time, kvfence
+keys = kvfence.Identity("acme", "v1", "layout").derive_keys(range(1024))
+client, has_forked, times = kvfence.Client(["localhost:1"]), threading.Event(), []
+def run_calls():
+    while not has_forked.is_set():
+        client.lookup(keys, 0.01)
+        times.append(time.monotonic())
+with open(os.environ["RESOLV_HOST_CONF"], "w"):
+    times.append(time.monotonic())
+    (thread := threading.Thread(target=run_calls)).start()
+    {statement}
+    has_forked.set()
+    thread.join()
+    times.append(time.monotonic())
+print(max(end - start for start, end in zip(times, times[1:])))
+"""
+    result = run_python(source, RESOLV_HOST_CONF=str(pipe_path))
+    result.check_returncode()
+    assert float(result.stdout) < 0.5
+
+
+def test_parent_and_descendants_resolve_names_after_forks(cluster: LocalCluster) -> None:
+    source = """
+import os, sys, kvfence
+for _ in range(2):
+    if process_id := os.fork():
+        assert os.waitpid(process_id, 0)[1] == 0
+        break
+assert kvfence.Client([sys.argv[1]]).wait_until_ready(10)
+"""
+    result = run_python(source, cluster.seeds[0].replace("127.0.0.1", "localhost"))
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("is_in_flight", [False, True])

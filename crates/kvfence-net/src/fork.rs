@@ -17,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_micros(100);
 
 /// The number of forks between the registration of the handlers and this process.
 static FORK_DEPTH: AtomicU32 = AtomicU32::new(0);
-/// The number of this process's threads that are inside `fork`.
+/// The number of this process's threads that are inside `fork`, plus its [`LookupPause`]s.
 static RUNNING_FORK_COUNT: AtomicU32 = AtomicU32::new(0);
 /// The id of each thread that has recently begun a lookup, with the time.
 static LOOKUPS: ProcessCell<Mutex<Vec<(libc::pid_t, Instant)>>> = ProcessCell::new();
@@ -96,14 +96,44 @@ pub(crate) fn begin_lookup() {
     }
 }
 
-fn wait_for_lookups() {
+/// Delays new lookups until it is dropped, as a running `fork` does. It has no effect in a forked child.
+///
+/// With it, a caller of `fork` can wait for the lookups before it takes a lock that it must hold during `fork`.
+pub struct LookupPause {
+    fork_depth: u32,
+}
+
+impl LookupPause {
+    /// Starts the delay. It does not wait for the running lookups.
+    pub fn begin() -> Self {
+        let fork_depth = get_fork_depth();
+        RUNNING_FORK_COUNT.fetch_add(1, SeqCst);
+        Self { fork_depth }
+    }
+}
+
+impl Drop for LookupPause {
+    fn drop(&mut self) {
+        if self.fork_depth == get_fork_depth() {
+            RUNNING_FORK_COUNT.fetch_sub(1, SeqCst);
+        }
+    }
+}
+
+/// Returns whether another thread is in a lookup that is younger than `MAX_LOOKUP_WAIT`.
+pub fn has_recent_lookup() -> bool {
     let (process_id, own_thread_id) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero().get());
     let lookups = LOOKUPS.get_or_create(Arc::default).lock().clone();
-    for (thread_id, started_at) in lookups.into_iter().filter(|(thread_id, _)| *thread_id != own_thread_id) {
+    lookups.into_iter().any(|(thread_id, started_at)| {
         // SAFETY: the signal 0 only checks that the thread exists.
         let is_running = || unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, 0) } == 0;
-        while started_at.elapsed() < MAX_LOOKUP_WAIT && is_running() {
-            sleep(POLL_INTERVAL);
-        }
+        thread_id != own_thread_id && started_at.elapsed() < MAX_LOOKUP_WAIT && is_running()
+    })
+}
+
+/// Waits for the recent lookups. The caller must delay new ones, with a [`LookupPause`] or from inside `fork`.
+pub fn wait_for_lookups() {
+    while has_recent_lookup() {
+        sleep(POLL_INTERVAL);
     }
 }
