@@ -6,14 +6,25 @@ Found by an independent tester (a model) on rate-limited links. A trial of two l
 |---|---|---|---|
 | 16 client hosts were cut off, and the node sent no payload to anyone for 7 s | A full link queue allows one probe in 100 ms, and gave it to the oldest get. Each dead connection went first. | The probe goes to the newest get. A connection whose kernel is silent gets no further grant. After 100 ms without any acknowledgement, a backlog counts in no forecast until its client is heard again. | `queued_gets_of_hosts_that_are_cut_off_do_not_close_the_link`: 29 of 29 gets were late, now 0 |
 | A third of 600 simultaneous restores on a new node ended as `node_stalled` | No window before the first overflow | A window of 2 MiB once three hosts have a backlog. It doubles in each round trip without a queue. | `first_burst_of_a_node_queues_no_longer_than_later_ones`: the model's queue was 2.6 s, now under 130 ms |
-| On a link with 0.8 of `--link-rate`, 96 to 99% of restores waited for their deadline | The flag hid the measured rate | The lower one counts | `overload_is_refused_on_a_link_that_carries_less_than_its_configured_rate` |
-| A third of the restores of a busy node ended as `node_suspected` | Its pongs waited behind its payload | A late ping opens no breaker while its node announces a wait | `late_ping_counts_only_while_its_node_announces_no_wait` |
+| On a link with 0.8 of `--link-rate`, 96 to 99% of restores waited for their deadline | The flag hid the measured rate | A measured rate of at least half of the flag counts | `overload_is_refused_on_a_link_that_carries_less_than_its_configured_rate` |
+| A third of the restores of a busy node ended as `node_suspected` | Its pongs waited behind its payload | A ping is late only beyond the wait that its node announces | `ping_is_late_only_beyond_the_wait_that_its_node_announces` |
 
 **Wrong guess: the probe's order suffices.** On real processes 7 of 20 restores were still refused, because the forecast counted the dead connections that had not had a grant yet. Leaving out the hosts that have
 a silent connection removed one host in 100 ms (41 of 41 gets refused in the model), and ignoring the backlog only during a silence left 2 of 40.
 
 **Wrong guess: the window can apply from the start.** With any growth, one client at a round trip of 80 ms took 2.57 s for 2.15 s of link time, because each node sees its first large burst only in the second call.
 One or two hosts therefore still start without a window.
+
+## What a check of these fixes found
+
+An independent tester (a model) showed three regressions of the first versions, and one remaining case.
+
+| First version | Effect | Now |
+|---|---|---|
+| Any lower measured rate replaces the flag | Four hosts with 2 MB/s looked like the link, and a fast host got 0.02 of its blocks. The flag was the remedy for that. | Only down to half (`slow_hosts_do_not_replace_the_configured_rate`). A link below half is open: the node has no evidence that separates the two. |
+| Any announced wait excuses a late ping | With the flag, a delay of 60 ms itself gives a wait of 100 us, so that node was never avoided | The wait is subtracted |
+| No returned block gets a second start timeout | Beside a paused replica, 96 of 128 restores with a timeout of 0.6 s were refused | Only if the replica was overloaded, not if it has failed (`burst_with_a_short_timeout_returns_from_a_paused_replica`) |
+| The newest get is the probe | A healthy get that is older than the dead ones still waits 100 ms for each | Open. Untried: double the probes in each silent period. A very slow link must not queue them all. |
 
 ## Two tests passed by their seed
 

@@ -210,8 +210,8 @@ impl Health {
             && round_trip > min_round_trip + self.late_threshold / RECOVERY_DIVISOR;
         let threshold = self.late_threshold / if is_queue_draining { RECOVERY_DIVISOR } else { 1 };
         // A pong waits behind the payload of a node that announces a backlog. Its link statement shows whether it is slow.
-        let is_busy = self.is_closed(id) && !self.get_wait(id).is_zero();
-        if self.is_late(id, round_trip, threshold) && !self.overload.is_overloaded(now) && !is_busy {
+        let wait = if self.is_closed(id) { self.get_wait(id) } else { Duration::ZERO };
+        if self.is_late(id, round_trip.saturating_sub(wait), threshold) && !self.overload.is_overloaded(now) {
             Verdict::Late
         } else {
             Verdict::Passed
@@ -256,10 +256,12 @@ mod tests {
     }
 
     #[test]
-    fn late_ping_counts_only_while_its_node_announces_no_wait() {
+    fn ping_is_late_only_beyond_the_wait_that_its_node_announces() {
         let (mut health, round_trip) = (create_health(), Duration::from_millis(100));
         health.judge_ping(IDS[1], Duration::ZERO, Duration::ZERO, START);
-        for (wait, expected) in [(Duration::from_secs(1), Verdict::Passed), (Duration::ZERO, Verdict::Late)] {
+        for (wait, expected) in
+            [(Duration::from_secs(1), Verdict::Passed), (Duration::from_millis(1), Verdict::Late)]
+        {
             health.record_reply(IDS[0], round_trip, wait, &mut Timers::default(), START);
             assert_eq!(health.judge_ping(IDS[0], round_trip, Duration::ZERO, START), expected);
         }

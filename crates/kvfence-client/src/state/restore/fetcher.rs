@@ -165,15 +165,14 @@ impl Fetcher {
             && indexes.len() <= MAX_REQUEST_BLOCKS
             && context.pool.count_download_bytes(node) == 0;
         let start_timeout = timeout.mul_f64(START_SHARE);
-        let max_wait =
-            if self.redirects.has_returned(indexes[0]) && now >= blocks.granted_at() + start_timeout {
-                // The replica has used up the start timeout, and the first node gets no second one.
-                timeout / IDLE_WAIT_DIVISOR
-            } else if is_only_get {
-                start_timeout
-            } else {
-                timeout
-            };
+        // A block that has used up the start timeout in a busy replica's queue gets no second one.
+        let is_overdue =
+            self.redirects.was_overloaded(indexes[0]) && now >= blocks.granted_at() + start_timeout;
+        let max_wait = match (is_overdue, is_only_get) {
+            (true, _) => timeout / IDLE_WAIT_DIVISOR,
+            (false, true) => start_timeout,
+            (false, false) => timeout,
+        };
         let epoch = context.pool.get_epoch(node);
         let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
         for (part_index, &connection) in connections.iter().enumerate() {

@@ -272,7 +272,9 @@ impl Restore {
                 self.locator.record_probe_end(index, failure.responder.node, &mut self.blocks);
                 self.locator.record_failure(index, failure, &mut self.blocks);
             } else if self.fetcher.redirects.return_block(index, false, &mut self.blocks) {
-                continue;
+                if failure.reason == Reason::Overloaded {
+                    self.fetcher.redirects.record_overload(index);
+                }
             } else if step == ReadStep::Requested && failure.recovery != Recovery::GiveUp {
                 self.blocks.set_step(index, ReadStep::Unlocated);
                 self.locator.record_failure(index, failure, &mut self.blocks);

@@ -29,8 +29,15 @@ struct Origin {
 /// What the blocks of one get have in common.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    AtReplica { replica: NodeId, origin: Origin },
-    Returned { is_replica_absent: bool },
+    AtReplica {
+        replica: NodeId,
+        origin: Origin,
+    },
+    Returned {
+        is_replica_absent: bool,
+    },
+    /// Returned from a replica that did not begin it in time.
+    Overloaded,
 }
 
 /// Whether the breaker of a target of block `index` is open. A redirect would be in vain, and a replica's
@@ -60,9 +67,13 @@ impl Redirects {
         self.find_origin(index, blocks).map(|origin| origin.epoch)
     }
 
-    /// Whether block `index` is back at its origin after a redirect.
-    pub(super) fn has_returned(&self, index: usize) -> bool {
-        matches!(self.0.get(&index), Some((Stage::Returned { .. }, _)))
+    /// Records that block `index` has returned because its replica was overloaded, and not because that has failed.
+    pub(super) fn record_overload(&mut self, index: usize) {
+        self.0.entry(index).and_modify(|(stage, _)| *stage = Stage::Overloaded);
+    }
+
+    pub(super) fn was_overloaded(&self, index: usize) -> bool {
+        matches!(self.0.get(&index), Some((Stage::Overloaded, _)))
     }
 
     /// Returns the index behind the last redirected block. The blocks before it were requested without waiting for each

@@ -25,6 +25,9 @@ const REPORT_DELAY: Duration = Duration::from_millis(1);
 /// its forecast. A get then waits for at most its timeout divided by this.
 const UNORDERED_WAIT_DIVISOR: u32 = 3;
 
+/// A measured rate below this share of the configured one is taken for that of a few slow hosts, which looks the same.
+const MIN_MEASURED_RATE_SHARE: f64 = 0.5;
+
 /// While the link has a limit, all clients test it at once. This many hosts suffice, also if one has a slow link itself.
 const MAX_TRIAL_COUNT: usize = 2;
 
@@ -263,7 +266,9 @@ impl Scheduler {
 
     /// Other traffic can take a part of the configured rate, so a lower measured one replaces it.
     pub(super) fn get_link_rate(&self) -> Option<f64> {
-        self.configured_link_rate.into_iter().chain(self.link.bytes_per_second()).reduce(f64::min)
+        let Some(configured) = self.configured_link_rate else { return self.link.bytes_per_second() };
+        let plausible = configured * MIN_MEASURED_RATE_SHARE..configured;
+        self.link.bytes_per_second().filter(|rate| plausible.contains(rate)).or(Some(configured))
     }
 
     /// Whether the payload of `flow` waits for the route to its host, and so delays no other host.
