@@ -23,7 +23,7 @@ An independent tester (a model) showed three regressions of the first versions, 
 |---|---|---|
 | Any lower measured rate replaces the flag | Four hosts with 2 MB/s looked like the link, and a fast host got 0.02 of its blocks. The flag was the remedy for that. | Only down to half (`slow_hosts_do_not_replace_the_configured_rate`). A link below half is open: the node has no evidence that separates the two. |
 | Any announced wait excuses a late ping | With the flag, a delay of 60 ms itself gives a wait of 100 us, so that node was never avoided | The wait is subtracted |
-| No returned block gets a second start timeout | Beside a paused replica, 96 of 128 restores with a timeout of 0.6 s were refused | Only if the replica was overloaded, not if it has failed (`burst_with_a_short_timeout_returns_from_a_paused_replica`) |
+| No returned block gets a second start timeout | Beside a paused replica, 96 of 128 restores with a timeout of 0.6 s were refused | Only if the replica was overloaded, not if it has failed (`block_whose_replica_fails_late_gets_a_whole_start_timeout_at_the_first_node`) |
 | The newest get is the probe | A healthy get that is older than the dead ones still waits 100 ms for each | Open. Untried: double the probes in each silent period. A very slow link must not queue them all. |
 
 ## Two tests passed by their seed
@@ -37,9 +37,9 @@ Such a block now returns only to an idle node.
 |---|---|
 | 0.4.0 | 324, 343, 319, 313, 318, 315 |
 | With the four fixes | 379, 318, 321, 320, 318, 315 |
-| Also with one start timeout | 324, 328, 323, 318, 327, 317 |
+| Also with one start timeout | 332, 328, 314, 317, 329, 314 |
 
-With seed 1, the hit rate in that overload is 0.541 instead of 0.548. The rest of the tail waited for the client's window before its first get.
+The test has seed 1, so its margin is still 1 ms, and any change of the order of events can use that up. The rest of the tail waited for the client's window before its first get.
 
 **`slow_paused_and_dead_readers_neither_idle_the_link_nor_delay_the_others`** failed on 3 of 20 seeds, before and after. A slow host's connections lag, so they exceed its window, and its queue never drains. After a while that queue
 passed for the base latency, and the route no longer counted as saturated. Its backlog of 98 MB then counted as the link's, and the node refused all other hosts for 0.4 s on an idle link.

@@ -92,8 +92,12 @@ def test_embedding_inputs_are_refused(create_config, name):
         Engine(create_config(**{name: True}))
 
 
-def test_preprocessed_features_are_rejected(create_config):
-    Executor.get_class(create_config())
+@pytest.mark.parametrize("has_checked_settings", [False, True])
+def test_preprocessed_features_are_rejected(create_config, monkeypatch, has_checked_settings):
+    monkeypatch.setattr(start_checks, "_cache_uses", set())
+    config = create_config()
+    if has_checked_settings:
+        Executor.get_class(config)
     with pytest.raises(ValueError, match="accepts no preprocessed"):
         serving.mm_kwargs_from_features(None)
 

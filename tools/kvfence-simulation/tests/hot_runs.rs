@@ -4,7 +4,6 @@ mod support;
 
 use std::time::Duration;
 
-use kvfence_client::Operation;
 use kvfence_simulation::{CallRecord, Counters, Fault, Link, Settings, Workload, run_hot_seed};
 use support::{Cluster, SECOND};
 
@@ -86,20 +85,4 @@ fn no_schedule_with_replicas_breaks_an_invariant() {
         counters += summary.counters;
     }
     assert!(counters.redirected_get_count > 500 && counters.absent_replica_count > 10, "{counters:?}");
-}
-
-/// The stall of 200 ms exceeds the start timeout of these restores, and the first node then has their burst to send.
-#[test]
-fn burst_with_a_short_timeout_returns_from_a_paused_replica() {
-    let (mut cluster, [_, replica]) = start_hot_cluster(0);
-    let world = &mut cluster.world;
-    let group = world.add_clients(20, Workload { timeout: Duration::from_millis(600), ..ONE_RUN });
-    [1, group].into_iter().for_each(|each| world.set_load_factor(each, 0.0));
-    world.run_for(SECOND);
-    world.inject_fault(Fault::Pause(cluster.hosts[replica], 3 * SECOND));
-    world.start_call_on_each_client(group, Operation::Restore, &vec![world.list_prompts(1).remove(0); 8]);
-    world.run_for(SECOND);
-    let restores = Vec::from_iter(world.get_records(group).iter().filter(|record| !record.is_store));
-    assert!(restores.iter().any(|record| record.latency > SECOND / 4), "{restores:?}");
-    assert!(restores.iter().all(|record| record.successful_blocks == 8), "{restores:?}");
 }

@@ -200,13 +200,13 @@ async fn a_purge_compares_the_ring_of_a_seed_that_answers_200_ms_later() {
     assert!(matches!(result, Err(AdminError::DifferentRings { .. })), "{result:?}");
 }
 
-/// Returns an address whose first connection reaches `node` after `delay`, and whose later ones do so at once.
-async fn start_late_proxy(node: &MockNode, mut delay: Duration) -> String {
+/// Returns an address whose connections reach `node` after `delay`.
+async fn start_late_proxy(node: &MockNode, delay: Duration) -> String {
     let (proxy, target) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), node.address.clone());
     let address = proxy.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = proxy.accept().await {
-            tokio::time::sleep(std::mem::take(&mut delay)).await;
+            tokio::time::sleep(delay).await;
             let mut upstream = tokio::net::TcpStream::connect(&target).await.unwrap();
             tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut upstream).await });
         }

@@ -307,15 +307,8 @@ fn draining_member_that_regains_its_lease_was_no_miss() {
     assert_eq!(reason, Reason::NoLease);
 }
 
-#[test]
-fn block_that_its_replica_damages_comes_from_the_first_node() {
-    let replica = MockNode::start(|request| match request {
-        Request::Get { batch, .. } => {
-            serve_get(batch, GRANT, |key| Commit { checksum: Checksum(0), ..create_commit(key) })
-        }
-        request => serve_hits(request),
-    });
-    let origin = MockNode::start(|request| match request {
+fn start_redirecting_node() -> MockNode {
+    MockNode::start(|request| match request {
         Request::Get { batch, redirection: Redirection::Allowed { .. }, .. } => {
             let redirect_block = |key| {
                 let commit = create_commit(key);
@@ -327,10 +320,41 @@ fn block_that_its_replica_damages_comes_from_the_first_node() {
             }]
         }
         request => serve_hits(request),
+    })
+}
+
+#[test]
+fn block_that_its_replica_damages_comes_from_the_first_node() {
+    let replica = MockNode::start(|request| match request {
+        Request::Get { batch, .. } => {
+            serve_get(batch, GRANT, |key| Commit { checksum: Checksum(0), ..create_commit(key) })
+        }
+        request => serve_hits(request),
     });
+    let origin = start_redirecting_node();
     // The mock nodes share their epoch, so a redirect means the first member.
     let client = connect_to_ring(&[(&replica, STANDBY), (&origin, 1)]);
     let outcome = restore_blocks(&client, 4);
     assert_eq!((outcome.prefix_blocks, count_blocks_of(&outcome, &origin)), (4, 4));
     assert!(count_reads(&replica) > 0);
+}
+
+#[test]
+fn block_whose_replica_fails_late_gets_a_whole_start_timeout_at_the_first_node() {
+    const TIMEOUT: Duration = Duration::from_secs(6);
+    let replica = MockNode::start(|request| match request {
+        Request::Get { .. } => {
+            std::thread::sleep(TIMEOUT / 3);
+            vec![Reply::Rejected(Rejection::Failed("the replica fails".into()))]
+        }
+        request => serve_hits(request),
+    });
+    let origin = start_redirecting_node();
+    let nodes = [(&replica, STANDBY), (&origin, 1)];
+    nodes.iter().for_each(|(node, _)| node.offer_nodes(&nodes));
+    let client = replica.connect();
+    assert_eq!(client.restore(&create_keys(1), &mut [0; BLOCK_BYTES], TIMEOUT).unwrap().prefix_blocks, 1);
+    let has_short_wait =
+        |request: &Request| matches!(request, Request::Get { max_wait, .. } if *max_wait < TIMEOUT / 4);
+    assert_eq!((count_reads(&replica) > 0, origin.count_requests(has_short_wait)), (true, 0));
 }
