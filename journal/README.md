@@ -150,6 +150,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 
 | Entry | Question |
 |---|---|
+| [Cost of the fixes](cost-of-the-fixes.md) | What did the first fixes after 0.4.0 cost the main job? |
 | [Baseline](baseline.md) | What did the first working version achieve? |
 | [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |
 | [The workload `agents`](agents-workload.md) | Which workload and measure show the cost of capacity? |
