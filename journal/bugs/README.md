@@ -291,6 +291,7 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [A node with a shorter member timeout got no promises in time](short-member-timeout-gets-no-promises.md)
 - [One slow read made an idle node refuse restores](slow-read-outlasts-idle-time.md)
 - [A slow etcd prevented removals and purges](slow-store-prevents-removals.md)
+- [A new process never connected to a slow store](slow-store-refuses-new-nodes.md)
 - [The first node that got etcd back emptied the cache](staggered-end-of-an-outage.md)
 - [A node deleted another program's file](start-deleted-a-foreign-file.md)
 - [State times ignored the offset between two clocks](state-time-clock-offset.md)

@@ -19,8 +19,21 @@ enum Backend {
     Etcd(Box<EtcdClient>),
 }
 
+/// Selects the timeout of a new connection. A short one finds a store soon after an outage, but never a slow store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ConnectState {
+    Unused,
+    /// Each transaction so far has failed.
+    Failing,
+    HasResult,
+}
+
+/// The factors of the connection timeout in [`ConnectState::Failing`]. A coordinator's handshake can take two round trips.
+const SLOW_ETCD_FACTOR: u32 = 3;
+const SLOW_COORDINATOR_FACTOR: u32 = 5;
+
 /// Executes transactions on the store that the options name. It connects on demand.
-pub struct StoreClient(Backend);
+pub struct StoreClient(Backend, ConnectState);
 
 impl StoreClient {
     /// Creates a client without connecting. Each new connection uses the current value of `security`.
@@ -29,7 +42,7 @@ impl StoreClient {
         request_timeout: Duration,
         security: watch::Receiver<ClientSecurity>,
     ) -> Result<Self> {
-        Ok(Self(match &options.url {
+        let backend = match &options.url {
             StoreUrl::Embedded(address) => {
                 let address = address.clone();
                 Backend::Embedded(Box::new(CoordinatorClient {
@@ -48,15 +61,24 @@ impl StoreClient {
                     request_timeout,
                 )?))
             }
-        }))
+        };
+        Ok(Self(backend, ConnectState::Unused))
     }
 
     /// Sends `transaction` at most once. After an error it may or may not take effect.
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
-        match &mut self.0 {
-            Backend::Embedded(client) => client.execute(transaction).await,
-            Backend::Etcd(client) => client.execute(transaction).await,
+        let is_failing = self.1 == ConnectState::Failing;
+        let select_factor = |slow_factor| if is_failing { slow_factor } else { 1 };
+        let result = match &mut self.0 {
+            Backend::Embedded(client) => {
+                client.execute(transaction, select_factor(SLOW_COORDINATOR_FACTOR)).await
+            }
+            Backend::Etcd(client) => client.execute(transaction, select_factor(SLOW_ETCD_FACTOR)).await,
+        };
+        if self.1 != ConnectState::HasResult {
+            self.1 = if result.is_ok() { ConnectState::HasResult } else { ConnectState::Failing };
         }
+        result
     }
 
     /// Whether the store itself refuses a node with another secret.
@@ -89,13 +111,14 @@ struct CoordinatorClient {
 }
 
 impl CoordinatorClient {
-    async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
+    async fn execute(&mut self, transaction: &Transaction, connect_factor: u32) -> Result<TransactionResult> {
         let Self { address, security, request_timeout, idle } = self;
+        let connect_timeout = *request_timeout * connect_factor;
         let open_connection = || async {
             let security = security.borrow().clone();
-            let connected = timeout(*request_timeout, connect(address, &security)).await.ok();
+            let connected = timeout(connect_timeout, connect(address, &security)).await.ok();
             connected
-                .with_context(|| format!("the coordinator did not answer within {request_timeout:?}"))?
+                .with_context(|| format!("the coordinator did not answer within {connect_timeout:?}"))?
                 .with_context(|| format!("cannot connect to the coordinator at {address}"))
         };
         let mut connection = match idle.take() {

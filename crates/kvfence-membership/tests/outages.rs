@@ -114,6 +114,44 @@ async fn outage_after_a_join_with_slow_connections_keeps_the_epochs() {
     assert_epochs_survive(&cluster, async || proxy.close_connections_for(OUTAGE_DURATION).await).await;
 }
 
+/// Returns whether one of three attempts gets a result while new connections take twice the request timeout.
+async fn connects_slowly(scheme: &str, address: &str, has_earlier_result: bool) -> bool {
+    let (proxy, timeout) = (Proxy::start(vec![address.to_owned()]).await, Duration::from_secs(1));
+    let url = proxy.url.replace("etcd", scheme);
+    let mut client = create_store_client_with_timeout(&url, &[], ClientSecurity::default(), timeout);
+    let transaction = Transaction::default();
+    if has_earlier_result {
+        client.execute(&transaction).await.unwrap();
+        proxy.close_connections_for(timeout / 5).await;
+    }
+    proxy.set_setup_delay(timeout * 2);
+    for _ in 0..3 {
+        if client.execute(&transaction).await.is_ok() {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_client_connects_to_a_store_with_slow_replies() {
+    let (etcd, coordinator) = (start_single_member(), TestCoordinator::start_new_cluster());
+    let addresses = etcd.get_addresses();
+    let results = tokio::join!(
+        connects_slowly("etcd", &addresses[0], false),
+        connects_slowly("embedded", &coordinator.address, false)
+    );
+    assert_eq!(results, (true, true));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn running_client_reconnects_to_a_store_with_slow_replies() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let is_connected = connects_slowly("embedded", &coordinator.address, true).await;
+    assert!(is_connected, "known issue: after its first result, a client has only the short timeout");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn outage_after_a_rejoin_beside_silent_connections_keeps_the_epochs() {
     let etcd = start_single_member();

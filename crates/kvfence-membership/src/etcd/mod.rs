@@ -91,8 +91,12 @@ impl EtcdClient {
         })
     }
 
-    pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
-        let session = self.open_session().await?;
+    pub async fn execute(
+        &mut self,
+        transaction: &Transaction,
+        connect_factor: u32,
+    ) -> Result<TransactionResult> {
+        let session = self.open_session(connect_factor).await?;
         let (call_session, request) = (session.clone(), self.key_space.encode_transaction(transaction));
         let call = async move { call_session.call(TXN_METHOD, request).await };
         let (adaptive_timeout, mut replacement) = (&self.transaction_timeout, None);
@@ -137,10 +141,10 @@ impl EtcdClient {
     }
 
     /// Takes the connection out of `self`, so that any failure leads to a new selection.
-    async fn open_session(&mut self) -> Result<Session> {
+    async fn open_session(&mut self, connect_factor: u32) -> Result<Session> {
         let channel = match self.channel.take() {
             Some(channel) => channel,
-            None => self.select_member().await.map(|member| self.adopt_member(member))?,
+            None => self.select_member(connect_factor).await.map(|member| self.adopt_member(member))?,
         };
         let mut session = Session { channel, token: self.token.clone().flatten() };
         if self.is_reconnected && session.token.is_some() && !accepts_token(&self.connector, &session).await?
@@ -169,7 +173,7 @@ impl EtcdClient {
         transaction: &Transaction,
         session: &Session,
     ) -> Result<(SocketAddr, Channel)> {
-        let (target, channel) = self.select_member().await?;
+        let (target, channel) = self.select_member(1).await?;
         let reads = Transaction { reads: transaction.reads.clone(), ..Transaction::default() };
         let session = Session { channel, token: session.token.clone() };
         let call = session.call::<()>(TXN_METHOD, self.key_space.encode_transaction(&reads));
@@ -177,8 +181,10 @@ impl EtcdClient {
         Ok((target, session.channel))
     }
 
-    async fn select_member(&self) -> Result<(SocketAddr, Channel)> {
-        self.connector.select_member(self.selected_target, self.voter_count.load(Ordering::Relaxed)).await
+    async fn select_member(&self, connect_factor: u32) -> Result<(SocketAddr, Channel)> {
+        self.connector
+            .select_member(self.selected_target, self.voter_count.load(Ordering::Relaxed), connect_factor)
+            .await
     }
 
     fn adopt_member(&mut self, (target, channel): (SocketAddr, Channel)) -> Channel {
