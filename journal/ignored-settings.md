@@ -15,11 +15,14 @@ tokens share a pass is not, because two passes of one engine differ in the same 
 | vLLM, LMCache, SGLang | PyTorch's precision flags, and a CPU's thread count | Only transformers had them |
 | vLLM, LMCache | `compilation_config`, without locations, statistics and batch sizes | Inductor fuses operators |
 | | The configuration of each loaded module | Llama 4 |
+| | The scales and offsets of each loaded `FusedMMInputNorm` | [Requests carry raw pixels](bugs/image-normalization.md) |
+| | `max_model_len` at the load | [vLLM can lower it afterwards](bugs/fitted-context-length.md) |
 | | The added tokens of the tokenizer, for models with media | MiniCPM-V 4.7 reads ids from it in the worker |
 | | The releases of Triton, FlashInfer and other kernel packages | Only SGLang had them |
 | | `disable_custom_all_reduce`, `expert_placement_strategy`, `enable_hc_sp`, `mori_ep_v2` | The order of a sum over ranks |
 | | `VLLM_TUNED_CONFIG_FOLDER`, `VLLM_FLASHINFER_AUTOTUNE_SKIP_OPS` | Tile sizes. vLLM's own compilation key omits them. |
 | SGLang | `enable_torch_compile`, the prefill graph's compiler, `disable_shared_experts_fusion`, `disable_chunked_prefix_cache`, `deepep_mode` | Other kernels |
+| | The `lora_scale` of a Kev checkpoint | The load merges the adapter with it, and `adapter_config.json` is read earlier |
 | | `tp_size`, `moe_dense_tp_size`, the placement of experts, and the arguments that select a collective | With attention replicas, only the attention's share of `tp_size` was covered |
 
 ## Still ignored in vLLM and LMCache
@@ -30,6 +33,8 @@ tokens share a pass is not, because two passes of one engine differ in the same 
 | `served_model_name` | Only the refused tensorizer loader and Gemma 4's input processing name it |
 | `generation_config`, its override, and `generation_config.json` | Llama 4 is covered. Gemma 4 reads `suppress_tokens`, which acts on the logits. Its other readers are diffusion models, which are refused. |
 | The tokenizer's settings and files | Keys cover token ids and processed media. DeepSeek-V4.1 derives n-gram tables from it, and is refused. |
+| The processors' files, and `hf_image_processor_config` | Keys cover processed media, and the identity has the loaded normalization. Workers otherwise read only the largest number of frames, for CUDA graphs, or what the refused video pruning needs. |
+| The other attributes of `ModelConfig` that are not fields | `model_arch_config`, `attention_chunk_size`, `runner_type`, `convert_type` and the cached properties derive from `hf_config` and the fields. `encoder_config` concerns tokenization and pooling. No other section of the identity has such attributes. |
 | `enforce_eager` | It acts through the compilation mode and the CUDA graphs. One model also pads its RoPE table. |
 | `seed` | It seeds sampling. `load_format` `dummy` is refused. |
 | `masked_token_ids`, `logits_processors`, `max_logprobs`, `logprobs_mode`, `use_fp64_gumbel`, `return_sampling_mask`, and the watermark, reasoning and structured output sections | After the logits |
@@ -49,6 +54,7 @@ tokens share a pass is not, because two passes of one engine differ in the same 
 | `mm` | Requests with media bypass the cache |
 | Paths, loaders' threads, `context_length`, `json_model_override_args`, `quantization_param_path`, `lora_paths` | The digests have the loaded files and the effective configuration |
 | `enable_fp32_lm_head`, `enable_dp_lm_head`, `speculative_token_map`, custom logit processors, `generation_config.json` | After the last layer. No model reads that file. |
+| `decision_config.json`, `joint_head_config.json`, `decision.json`, the rest of `head.pt` | Heads and prompts. A non-causal mode reaches `hf_config`, and is refused. |
 | `hicache_*`, eviction policies, memory savers | The location of bytes |
 
 transformers hashes the tensors, attributes and code of the loaded model, so it has no list.

@@ -81,6 +81,24 @@ def test_any_difference_between_servers_misses(server: Server) -> None:
         assert read_pages(controller) == []
 
 
+def test_scale_of_a_merged_adapter_is_in_the_identity(
+    server: Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    from sglang.srt.configs.model_config import ModelConfig
+
+    def set_pointer_head(**fields: float) -> None:
+        pointer_head = property(lambda _: fields, lambda *_: None)
+        monkeypatch.setattr(ModelConfig, "pointer_head", pointer_head, raising=False)
+
+    set_pointer_head(lora_scale=2.0)
+    with start_controller(server) as controller:
+        write_pages(controller)
+    for lora_scale, expected_count in [(4.0, 0), (2.0, PAGE_COUNT)]:
+        set_pointer_head(lora_scale=lora_scale, temperature=0.5)
+        with start_controller(server) as controller:
+            assert len(read_pages(controller)) == expected_count
+
+
 def assert_shared_pages(writer: Server, reader: Server) -> None:
     """Also assert that the cluster had no page for `writer`."""
     with start_controller(writer) as controller:

@@ -17,6 +17,8 @@ from vllm_simulation import Engine, create_prompt
 # isort: split
 import torch
 import transformers
+from vllm.config import set_current_vllm_config
+from vllm.model_executor.layers.fusion.mm_input_norm import build_mm_input_norm
 
 from kvfence.adapters.vllm import acceptance, identity
 from kvfence.adapters.vllm.options import Options
@@ -495,6 +497,31 @@ def test_configuration_that_only_a_module_has_is_in_the_identity(create_config, 
         for is_tuned, directory in [(True, "a"), (False, "a"), (True, "b")]
     ]
     assert hit_counts == [0, 0, ALL_TOKENS]
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_tokens"),
+    [
+        ({"image_mean": [0.25] * 3}, 0),
+        ({"image_std": [0.25] * 3}, 0),
+        ({"rescale_factor": 0.25}, 0),
+        ({"do_normalize": False, "do_rescale": False}, 0),
+        ({"size": 32}, ALL_TOKENS),
+    ],
+)
+def test_image_normalization_is_in_the_identity(create_config, monkeypatch, changes, expected_tokens):
+    config = create_config()
+    monkeypatch.setattr(identity, "_hash_weights", lambda _: "weights")
+    model_config = copy.copy(config.model_config)
+    model_config.multimodal_config = SimpleNamespace(mm_device_do_normalize=True)
+    hit_counts = []
+    for fields in ({}, changes):
+        model_config.hf_image_processor_config = {"image_mean": [0.5] * 3, "image_std": [0.5] * 3} | fields
+        worker = WorkerBase(config)
+        with set_current_vllm_config(copy.deepcopy(config)):
+            worker.get_model().append(build_mm_input_norm(model_config))
+        hit_counts.append(worker.count_hit_tokens())
+    assert hit_counts == [0, expected_tokens]
 
 
 def test_special_tokens_of_a_model_with_media_are_in_the_identity(create_config, tmp_path):

@@ -91,6 +91,20 @@ def test_chmod_and_marker_file_keep_the_cache(create_config, model):
         assert list_open_files(model) == []
 
 
+def test_fitted_length_shares_only_with_the_same_rope_factors(create_config, tmp_path):
+    """With `max_model_len` -1, vLLM builds the model for the full context, and then lowers the field."""
+
+    def load_and_fit(config):
+        read_weights(config)
+        config.model_config.max_model_len = 288
+
+    directory = setup.save_rope_model(tmp_path / "longrope", "longrope")
+    assert count_hit_tokens(create_config(directory, max_model_len=288)) == 0
+    hit_counts = [count_hit_tokens(create_config(directory, max_model_len=576), load_and_fit) for _ in "ab"]
+    assert hit_counts == [0, ALL_TOKENS]
+    assert count_hit_tokens(create_config(directory, max_model_len=288)) == ALL_TOKENS
+
+
 def test_directory_that_is_replaced_during_the_load_misses(create_config, model, tmp_path):
     def load_other_model(config):
         with replace_by_rename(model, other_model):

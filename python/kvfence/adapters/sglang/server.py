@@ -224,6 +224,8 @@ def describe_server(config: Any) -> dict[str, str]:
             model.quantization,
             model.context_len,
             model.is_multimodal,
+            # A Kev checkpoint merges its LoRA adapter with this scale, which is read before the load.
+            (getattr(model, "pointer_head", None) or {}).get("lora_scale"),
         ),
         "processor": describe_processor(get_argument("device") or "cpu"),
         "arguments": compute_digest(arguments),

@@ -17,6 +17,7 @@ import torch
 import transformers
 from vllm.distributed import get_dp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
+from vllm.model_executor.layers.fusion.mm_input_norm import FusedMMInputNorm
 from vllm.model_executor.layers.quantization.base_config import QuantizationConfig
 from vllm.model_executor.model_loader.utils import get_model_cls
 from vllm.tokenizers import cached_tokenizer_from_config
@@ -135,7 +136,9 @@ def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, A
         "plugins": compute_digest(list_plugins("vllm.general_plugins", "vllm.platform_plugins")),
         "processor": _describe_kernels(config, kv_cache_config, tensors[0].device),
         "precision": describe_precision(tensors[0].device),
-        "modules": compute_digest(_list_module_configs(), _list_media_tokens(config.model_config)),
+        "modules": compute_digest(
+            _list_module_configs(), _list_image_normalizations(), _list_media_tokens(config.model_config)
+        ),
         "backends": ",".join(sorted(backend.get_name() for backend in get_current_attn_backends(config))),
         "weights": _hash_weights(config),
         "settings": _hash_settings(config),
@@ -161,6 +164,7 @@ def list_settings(config: Any) -> dict[str, dict[str, str]]:
         settings |= hash_settings(_describe_section(get_setting(config, path), path), f"{path}.")
     settings |= hash_settings(config.model_config.hf_config.to_dict() | {"_name_or_path": None}, "hf_config.")
     settings |= hash_settings(_describe_compiler_options(config.compilation_config), "compilation_config.")
+    settings |= hash_settings({"initial_max_model_len": _get_initial_max_model_len(config)})
     variables = {name: value for name, value in read_identity_variables().items() if name in os.environ}
     return {"settings": settings, "environment": hash_settings(variables)}
 
@@ -187,21 +191,35 @@ def _describe_kernels(config: Any, kv_cache_config: Any, device: Any) -> str:
     return " ".join([describe_processor(device), *sorted(kernels)])
 
 
+def _list_loaded_modules() -> list[Any]:
+    """Return the modules of the model and the drafter. A bare connector has none."""
+    if (worker := find_caller_variable("self", "WorkerBase")) is None:
+        return []
+    models = [each for each in (worker.get_model(), worker.get_draft_model()) if each is not None]
+    return [module for model in models for module in model.modules()]
+
+
 def _list_module_configs() -> list[object]:
     """Return the configurations that the loaded modules read, which can be changed copies of `hf_config`.
 
     Llama 4 adds `attn_temperature_tuning` from the generation configuration to such a copy.
     """
-    if (worker := find_caller_variable("self", "WorkerBase")) is None:
-        return []
-    models = [each for each in (worker.get_model(), worker.get_draft_model()) if each is not None]
-    values = [getattr(module, "config", None) for model in models for module in model.modules()]
+    values = [getattr(module, "config", None) for module in _list_loaded_modules()]
     configs = {id(each): each for each in values if isinstance(each, transformers.PreTrainedConfig)}
     # The private fields include the model's location.
     return [
         _describe_plain_value({name: value for name, value in sorted(vars(each).items()) if name[0] != "_"})
         for each in configs.values()
     ]
+
+
+def _list_image_normalizations() -> list[list[float]]:
+    """Return the scales and offsets that the model applies to the raw pixels, which the keys cover.
+
+    They come from one of three processor files, or from an attribute of `ModelConfig` that is not a field.
+    """
+    modules = [each for each in _list_loaded_modules() if isinstance(each, FusedMMInputNorm)]
+    return [each.tolist() for module in modules for each in module.buffers() if not each.is_meta]
 
 
 def _list_media_tokens(model_config: Any) -> list[tuple[str, int]]:
@@ -278,6 +296,7 @@ def _hash_settings(config: Any) -> str:
     return compute_digest(
         f"{model_class.__module__}.{model_class.__qualname__}",
         models,
+        _get_initial_max_model_len(config),
         # The package shows whether the class is the model's own code.
         type(config.model_config.hf_config).__module__.partition(".")[0],
         [_describe_section(get_setting(config, path), path) for path in _IGNORED_FIELDS],
@@ -288,6 +307,12 @@ def _hash_settings(config: Any) -> str:
         _describe_quantization_file(config),
         [_list_explicit_overlay_keys(each) for each in list_model_configs(config)],
     )
+
+
+def _get_initial_max_model_len(config: Any) -> int:
+    """With `max_model_len` -1, vLLM lowers that field after the model has selected RoPE factors by it."""
+    length: int = get_load_record(config).max_model_len or config.model_config.max_model_len
+    return length
 
 
 def _describe_compiler_options(compilation_config: Any) -> dict[str, object]:

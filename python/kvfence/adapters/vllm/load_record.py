@@ -13,6 +13,8 @@ class LoadRecord:
     """An attribute of a `ModelConfig`. Each copy of it is empty, because the copy's process loads anew."""
 
     files: ModelFiles | None = None
+    # The value with which vLLM built the model.
+    max_model_len: int | None = None
     # The identity field, once `files` have been hashed and closed.
     weights_digest: str | None = None
     # Values of the label `reason`: why this worker must neither load nor store.
@@ -31,6 +33,7 @@ def get_load_record(config: Any) -> LoadRecord:
 def start_load_record(config: Any) -> ModelFiles:
     """Return the files of a new record. An earlier engine in this process may have had the same `config`."""
     record = vars(config.model_config)[_ATTRIBUTE_NAME] = LoadRecord()
+    record.max_model_len = config.model_config.max_model_len
     record.files = create_model_files(config)
     return record.files
 
