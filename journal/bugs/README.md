@@ -261,12 +261,14 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [Nodes with an etcd user did not reconnect, or join through the gRPC proxy](etcd-authentication.md)
 - [The interpreter aborted at exit while a call ran Python code](exit-during-python-code.md)
 - [A node dropped its blocks when its heartbeats became slow](first-slow-heartbeat.md)
+- [An engine with a fitted context length shares state with other RoPE factors](fitted-context-length.md)
 - [The first wrap of a file dropped a preload that was in use](first-wrap-drops-used-records.md)
 - [A child that was forked during a name lookup never resolved a name](fork-during-name-lookup.md)
 - [The engine hangs between two segments of a load](hang-between-segments.md)
 - [A hit within a window chunk reads zeros](hit-within-window-chunk.md)
 - [Copies from the host cache ignored the chain's order, and blocked other calls](host-cache-copies-out-of-order.md)
 - [The identity omits settings that change the state](identity-omits-settings.md)
+- [The identity omits the normalization of images](image-normalization.md)
 - [A returning node deleted imported blocks without offering them](imported-records-deleted.md)
 - [A node that joined between two restores served after a purge](join-between-two-restores.md)
 - [New nodes that could not reach the members expelled them](joiners-expel-members.md)

@@ -22,6 +22,8 @@ Found by an independent tester (a model).
 - **Cost.** With experts on several replicas, up to two reads of the store in a step with a transfer: 21 µs each over loopback.
   An engine with several ranks whose model
   the user's code can reach computes the checksum before each pass, which reads the weights once more, unless it has `constant_weights`, or
-  the tier and one replica. Other engines pay nothing.
+  the tier and one replica. Other engines pay nothing. An independent tester measured 27 ms a token against 6 with
+  `constant_weights`, on CPUs, with two ranks and 2 of 64 experts active. A check only in steps with a transfer would miss a write that is
+  undone before the next one, and an idle replica cannot see another's transfers.
 - **What remains.** A direct write by another thread or process between a rank's check and its pass is a data race with the engine itself.
   Another rank can store that pass before the next check.

@@ -17,7 +17,6 @@ import torch
 import transformers
 from vllm.distributed import get_dp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
-from vllm.model_executor.layers.fusion.mm_input_norm import FusedMMInputNorm
 from vllm.model_executor.layers.quantization.base_config import QuantizationConfig
 from vllm.model_executor.model_loader.utils import get_model_cls
 from vllm.tokenizers import cached_tokenizer_from_config
@@ -218,7 +217,8 @@ def _list_image_normalizations() -> list[list[float]]:
 
     They come from one of three processor files, or from an attribute of `ModelConfig` that is not a field.
     """
-    modules = [each for each in _list_loaded_modules() if isinstance(each, FusedMMInputNorm)]
+    # An import would fail before the refusal of a release that lacks the class.
+    modules = [each for each in _list_loaded_modules() if type(each).__name__ == "FusedMMInputNorm"]
     return [each.tolist() for module in modules for each in module.buffers() if not each.is_meta]
 
 
