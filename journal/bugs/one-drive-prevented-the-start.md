@@ -7,3 +7,17 @@
 - **Test.** `node_starts_without_a_missing_drive_and_uses_it_once_it_is_mounted`, `node_starts_without_a_drive_that_hangs`, `allocated_file_is_not_allocated_again`.
 - **Cost.** A mistyped directory of one of several drives no longer stops the start. A drive that opens after the import has lost its blocks.
 - **Options.** Keeping the records of a closed drive would save those blocks, but the records of a dead drive would then delay every join and drain, across all restarts.
+
+## Regression: a drive that was a few seconds late lost its blocks
+
+An independent tester (a model) mounted one of two drives 4 s late (1,056 of 1,600 hits), and delayed the only drive's open by 12 s (512 hits). The start did not wait for a drive whose first open had failed,
+and gave up after 10 s even with no drive at all. It now repeats a failed open every 200 ms within the 10 s, and waits 30 s if a call is pending and no file has opened. A dead or mistyped drive delays each start by that time.
+Tests: `drive_that_is_mounted_during_the_start_keeps_its_blocks`, `only_drive_keeps_its_blocks_through_a_slow_open`.
+A first version returned at the first fatal error, so the other drives' threads deleted their checkpoints as late ones. A script's control showed that; `start_that_fails_on_another_drive_keeps_the_checkpoint` checks it.
+A later drive still loses its blocks, because the index has one import: `drive_that_is_mounted_after_the_start_keeps_its_blocks` is an expected failure.
+
+## A drive that hung at the stop prevented the next start
+
+The same tester froze the second of two drives before SIGTERM. The thread that wrote its checkpoint blocked in the kernel, so the process kept its descriptors, and the next one found the healthy drive "in use".
+A stopping node now unlocks all files after the checkpoint or its timeout. Test: `stop_unlocks_the_drives_while_their_files_stay_open`.
+The old process still stays until the call returns. Only I/O in another process would avoid that, which was not attempted.

@@ -6,3 +6,10 @@
 - **Fix.** It deletes only a regular file that starts like a checkpoint, or is empty as after a crash. Otherwise it logs the path.
 - **Test.** `foreign_file_at_a_checkpoints_path_stays_and_another_drive_has_the_checkpoint`.
 - **Cost.** That drive gets no checkpoint until the file is moved.
+
+## Regression: a damaged checkpoint lost the disk at every later restart
+
+An independent tester (a model) filled a checkpoint with zeros, as a power loss can. The node took it for another program's file, and never wrote one there again: 512 of 1,600 blocks hit.
+It now writes to the first free one of seven fallback paths, and reads and deletes its checkpoints at all of them. That replaces the cost above.
+The damaged file keeps its space until an operator deletes it, and release 0.4.0 does not read a fallback path. A temporary name with a rename would cover the power loss, but no later damage, and would leave the same problem at that name.
+Test: `checkpoint_with_a_damaged_start_costs_only_one_restart`.

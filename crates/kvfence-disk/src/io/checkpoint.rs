@@ -163,6 +163,7 @@ pub fn write_checkpoint(
 pub struct ImportedIndex {
     state: DiskState,
     context: Vec<u8>,
+    has_file_ids: bool,
 }
 
 impl ImportedIndex {
@@ -207,7 +208,12 @@ impl ImportedIndex {
             }
             Ok::<_, CheckpointError>(())
         })?;
-        Ok(Self { state, context: header.context })
+        Ok(Self { state, context: header.context, has_file_ids: file_ids.iter().any(Option::is_some) })
+    }
+
+    /// Whether the drives were matched by their files' ids, and not by their order.
+    pub fn has_file_ids(&self) -> bool {
+        self.has_file_ids
     }
 
     /// The context that the exporter passed.

@@ -23,6 +23,11 @@ pub trait Device: Send + Sync {
 
     /// Makes the acknowledged writes survive a reboot. Only a checkpoint needs this.
     fn sync(&self) -> io::Result<()>;
+
+    /// Releases the lock against other processes, if the device has one.
+    fn unlock(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Why a [`DriveFile`] cannot be used.
@@ -55,7 +60,7 @@ pub struct DriveFile(File, FileState);
 
 impl DriveFile {
     /// Opens or creates the file, and allocates a header of 1 MiB and `log_bytes` for it. The records of an earlier
-    /// process stay, for a checkpoint. The lock ends with the last thread that uses the file, or with the process.
+    /// process stay, for a checkpoint. The lock ends with [`Device::unlock`], with the last thread that uses the file, or with the process.
     pub fn open(path: &Path, log_bytes: u64) -> Result<Self, OpenError> {
         let to_open_error = |error| OpenError::Open(path.into(), error);
         let mut options = OpenOptions::new();
@@ -68,10 +73,11 @@ impl DriveFile {
             TryLockError::WouldBlock => OpenError::InUse(path.into()),
             TryLockError::Error(error) => to_open_error(error),
         })?;
-        let file_state =
-            claim_file(&file).map_err(to_open_error)?.ok_or_else(|| OpenError::ForeignFile(path.into()))?;
-        enable_direct_io(&file, path)?;
         let file_bytes = log_bytes.saturating_add(HEADER_BYTES);
+        let file_state = claim_file(&file, file_bytes)
+            .map_err(to_open_error)?
+            .ok_or_else(|| OpenError::ForeignFile(path.into()))?;
+        enable_direct_io(&file, path)?;
         allocate_file(&file, file_bytes)
             .map_err(|error| OpenError::Allocate(path.into(), file_bytes, error))?;
         Ok(Self(file, file_state))
@@ -84,8 +90,11 @@ impl DriveFile {
 }
 
 /// Marks an empty file, and gives an id to a marked one that has none. Returns `None` for a file without the mark.
-fn claim_file(file: &File) -> io::Result<Option<FileState>> {
-    let is_new = file.metadata()?.len() == 0;
+///
+/// A file above `file_bytes` gets a new id, so that no checkpoint matches it after its truncation, at any later size.
+fn claim_file(file: &File, file_bytes: u64) -> io::Result<Option<FileState>> {
+    let previous_bytes = file.metadata()?.len();
+    let is_new = previous_bytes == 0;
     let mut header = [0; MAGIC.len() + size_of::<FileId>()];
     if is_new {
         // With copy-on-write, as on Btrfs, overwrites need space besides the allocation. Others refuse the flag.
@@ -94,7 +103,7 @@ fn claim_file(file: &File) -> io::Result<Option<FileState>> {
     } else if file.read_at(&mut header, 0)? < MAGIC.len() || !header.starts_with(MAGIC) {
         return Ok(None);
     }
-    if header[MAGIC.len()..].iter().all(|&byte| byte == 0) {
+    if previous_bytes > file_bytes || header[MAGIC.len()..].iter().all(|&byte| byte == 0) {
         fill_random(&mut header[MAGIC.len()..]);
         file.write_all_at(&header, 0)?;
         file.sync_data()?;
@@ -135,6 +144,10 @@ impl Device for DriveFile {
 
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    fn unlock(&self) -> io::Result<()> {
+        self.0.unlock()
     }
 }
 
@@ -186,6 +199,19 @@ mod tests {
         let [first, second] = [(); 2].map(|()| DriveFile::open(&path, 1 << 20).unwrap().get_state());
         assert!(matches!(first, FileState::Open { id: FileId(1..), is_new: false }), "{first:?}");
         assert_eq!(first, second);
+    }
+
+    #[test]
+    fn truncated_file_gets_a_new_id_and_a_failed_allocation_keeps_it() {
+        let directory = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let path = directory.path().join("disk");
+        let open_file = |log_bytes| DriveFile::open(&path, log_bytes).map(|file| file.get_state());
+        open_file(2 << 20).unwrap();
+        let original_state = open_file(2 << 20).unwrap();
+        open_file(u64::MAX).unwrap_err();
+        assert_eq!(open_file(2 << 20).unwrap(), original_state);
+        open_file(1 << 20).unwrap();
+        assert_ne!(open_file(2 << 20).unwrap(), original_state);
     }
 
     #[test]

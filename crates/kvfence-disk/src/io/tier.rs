@@ -109,6 +109,17 @@ impl<H: Host> DiskTier<H> {
             tracing::warn!(drive_index, %error, "cannot flush a disk file");
         }
     }
+
+    /// Stops the writes for good, and lets another process open the drives. A write that is still in flight can cost
+    /// that process a record, which then does not verify.
+    pub fn unlock_drives(&self) {
+        self.lock().stop_writes();
+        for (drive_index, device) in self.devices.iter().enumerate() {
+            if let Err(error) = device.unlock() {
+                tracing::warn!(drive_index, %error, "cannot unlock a disk file");
+            }
+        }
+    }
 }
 
 impl<H> Drop for DiskTier<H> {

@@ -32,6 +32,8 @@ use crate::state::retention::{CheckpointContent, DiskLoss, Import, RetainedRecor
 
 /// The longest time for which the checkpoint delays the exit.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The number of paths that replace `PATH.checkpoint` while it has unrecognized data, which may be a damaged checkpoint.
+const FALLBACK_PATH_COUNT: usize = 7;
 const BUFFER_BYTES: usize = 1 << 20;
 /// The length, the longest epoch and the name of the format.
 const MAX_PREFIX_BYTES: u64 = (1 + u8::MAX as usize + checkpoint::FORMAT_NAME.len()) as u64;
@@ -60,7 +62,18 @@ pub fn decode_epoch(input: &mut impl Read) -> anyhow::Result<Epoch> {
 pub fn decode_checkpoint(
     disk: &SharedState,
     import: &Import,
+    input: impl Read,
+    now: Timestamp,
+) -> anyhow::Result<CheckpointContent> {
+    decode_copy(disk, import, input, true, now)
+}
+
+/// Release 0.4.0 writes no file ids, and only beside its first drive. Anywhere else, its records would match the wrong files.
+fn decode_copy(
+    disk: &SharedState,
+    import: &Import,
     mut input: impl Read,
+    is_beside_first_drive: bool,
     now: Timestamp,
 ) -> anyhow::Result<CheckpointContent> {
     decode_epoch(&mut input)?;
@@ -74,6 +87,10 @@ pub fn decode_checkpoint(
         last_serial += 1;
         CommitId(last_serial)
     })?;
+    ensure!(
+        is_beside_first_drive || index.has_file_ids(),
+        "the checkpoint has no file ids, and the order of the --disk flags has changed"
+    );
     let applied_purge = postcard::from_bytes(index.context())?;
     Ok(CheckpointContent { state: index.into_state(), applied_purge, last_serial })
 }
@@ -125,7 +142,7 @@ impl Checkpoints {
         let read_copy = |file: &CheckpointFile, import| {
             let disk = node.store_context().disk().context("the node has no disk")?;
             let input = BufReader::with_capacity(BUFFER_BYTES, File::open(&file.0)?);
-            decode_checkpoint(disk, import, input, read_clock())
+            decode_copy(disk, import, input, file.0 == self.files[0].0, read_clock())
         };
         if let Some(import) = &import {
             let mut files =
@@ -149,28 +166,32 @@ impl Checkpoints {
     }
 
     /// Writes the records that the node's last epoch has left, if any. It returns after [`WRITE_TIMEOUT`] at the latest.
+    ///
+    /// Then it unlocks the drives for the next process, because a thread in a hung call can prevent this one's exit.
     pub(crate) async fn save_records(&self, node: &Arc<NodeState>, tier: DiskTier<impl Host>) {
+        let tier = Arc::new(tier);
         if let Some(records) = node.get_retained_records() {
-            self.write_copies(records, tier).await;
+            self.write_copies(records, tier.clone()).await;
         }
+        tier.unlock_drives();
     }
 
     /// The first usable drive gets a copy, where release 0.4.0 reads it. So does the first other one that succeeds.
-    async fn write_copies(&self, records: RetainedRecords, tier: DiskTier<impl Host>) {
+    async fn write_copies(&self, records: RetainedRecords, tier: Arc<DiskTier<impl Host>>) {
         let mut drive_indexes = Vec::from_iter(0..self.files.len());
         drive_indexes.retain(|&index| tier.lock().get_file_state(index) != FileState::Closed);
         let is_healthy = |index: &usize| tier.lock().get_drive_health(*index) == DriveHealth::Healthy;
         if drive_indexes.iter().any(is_healthy) {
             drive_indexes.retain(is_healthy);
         }
-        let (tier, has_copies) = (Arc::new(tier), Arc::new([Mutex::new(false), Mutex::new(false)]));
+        let has_copies = Arc::new([Mutex::new(false), Mutex::new(false)]);
         let (sender, mut receiver) = mpsc::unbounded_channel();
         for (rank, &drive_index) in drive_indexes.iter().enumerate() {
             let (tier, has_copies, records, sender) =
                 (tier.clone(), has_copies.clone(), records.clone(), sender.clone());
             self.files[drive_index].spawn_thread("write", move |file| {
                 tier.flush_drive(drive_index);
-                file.delete();
+                file.delete_copies();
                 let mut has_copy = has_copies[rank.min(1)].lock();
                 *has_copy = *has_copy || file.save_records(tier.shared_state(), &records);
                 _ = sender.send(drive_index);
@@ -200,7 +221,32 @@ impl CheckpointFile {
         Self(path.into())
     }
 
-    pub(crate) fn read_epoch(&self) -> FoundCheckpoint {
+    /// Returns this file, and then those at its fallback paths.
+    fn iter_candidates(&self) -> impl Iterator<Item = Self> {
+        let fallbacks = (1..=FALLBACK_PATH_COUNT)
+            .map(|number| Self(self.0.with_added_extension(format!("kvfence-{number}"))));
+        std::iter::once(self.clone()).chain(fallbacks)
+    }
+
+    /// Returns the first copy at this path or a fallback path.
+    pub(crate) fn find_copy(&self) -> FoundCheckpoint {
+        let mut loss = DiskLoss::NoCheckpoint;
+        for file in self.iter_candidates() {
+            match file.read_epoch() {
+                Ok(copy) => return Ok(copy),
+                Err(DiskLoss::NoCheckpoint) => {}
+                Err(error) => loss = error,
+            }
+        }
+        Err(loss)
+    }
+
+    /// Deletes the checkpoints at this path and the fallback paths.
+    pub(crate) fn delete_copies(&self) {
+        self.iter_candidates().for_each(|file| file.delete());
+    }
+
+    fn read_epoch(&self) -> FoundCheckpoint {
         let read_copy = |file: Option<File>| {
             let Some(mut file) = file else { return Ok(None) };
             let (modified_at, epoch) = (file.metadata()?.modified()?, decode_epoch(&mut file)?);
@@ -214,7 +260,7 @@ impl CheckpointFile {
     /// Returns `None` if there is no file. Fails for one with another program's data. A crash can leave an empty one.
     fn open_own_file(&self) -> anyhow::Result<Option<File>> {
         const FOREIGN_FILE: &str =
-            "the path is not a kvfence checkpoint; move it, or choose another path for --disk";
+            "the path has a damaged checkpoint or another program's data; delete or move it";
         let metadata = match self.0.symlink_metadata() {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             metadata => metadata?,
@@ -231,7 +277,7 @@ impl CheckpointFile {
     }
 
     /// Deletes the file, if it is a checkpoint.
-    pub(crate) fn delete(&self) {
+    fn delete(&self) {
         let delete_file = |file: Option<File>| Ok(file.map_or(Ok(()), |_| fs::remove_file(&self.0))?);
         _ = self.open_own_file().and_then(delete_file).inspect_err(|error| self.log_error("delete", error));
     }
@@ -243,13 +289,14 @@ impl CheckpointFile {
         }
     }
 
-    /// Returns whether it has written the file.
+    /// Writes to the first candidate path that has no regular file. Returns whether it has succeeded.
     fn save_records(&self, disk: &SharedState, records: &RetainedRecords) -> bool {
-        let (started_at, result) = (read_clock(), self.write_file(disk, records));
+        let file = self.iter_candidates().find(|file| !file.0.is_file()).unwrap_or_else(|| self.clone());
+        let (started_at, result) = (read_clock(), file.write_file(disk, records));
         let elapsed = read_clock().duration_since(started_at);
         match &result {
-            Ok(()) => tracing::info!(path = ?self.0, ?elapsed, "wrote the checkpoint of the disk"),
-            Err(error) => self.log_error("write", error),
+            Ok(()) => tracing::info!(path = ?file.0, ?elapsed, "wrote the checkpoint of the disk"),
+            Err(error) => file.log_error("write", error),
         }
         result.is_ok()
     }

@@ -4,6 +4,7 @@ use std::fs::OpenOptions;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use kvfence_client::{Client, ClientConfig, Identity, KeyChain, Reason};
 use kvfence_core::credential::Claims;
@@ -262,6 +263,23 @@ fn damaged_or_unwritable_checkpoint_leaves_an_empty_node_that_works() {
 }
 
 #[test]
+fn checkpoint_with_a_damaged_start_costs_only_one_restart() {
+    let mut fixture = Fixture::start_filled("");
+    fixture.stop_node();
+    std::fs::write(fixture.get_checkpoint_path(), [0; 4096]).unwrap();
+    assert_eq!(fixture.start_node(), "bad_checkpoint");
+    fixture.client = connect_client(&fixture.cluster);
+    fixture.store_chains("third", 0..CHAIN_COUNT);
+    fixture.stop_node();
+    assert_eq!(fixture.start_node(), "kept");
+    wait_until("the client finds all blocks", || fixture.count_hits("third") == BLOCK_COUNT);
+    let fallback_path = fixture.get_checkpoint_path().with_added_extension("kvfence-1");
+    wait_until("the checkpoint is deleted", || !fallback_path.exists());
+    // The node cannot distinguish this file from another program's.
+    assert_eq!(std::fs::read(fixture.get_checkpoint_path()).unwrap(), [0; 4096]);
+}
+
+#[test]
 fn checkpoint_of_a_deleted_disk_file_is_not_imported() {
     let mut fixture = Fixture::start_filled("");
     fixture.stop_node();
@@ -348,19 +366,63 @@ fn node_starts_without_a_missing_drive_and_uses_it_once_it_is_mounted() {
 }
 
 #[test]
+fn drive_that_is_mounted_during_the_start_keeps_its_blocks() {
+    let mut fixture = Fixture::start_with_three_drives();
+    let [mounted, unmounted] = ["a", "unmounted"].map(|name| fixture.directory.path().join(name));
+    let record_count = fixture.list_statuses()[0]["disk"]["block_count"].as_u64().unwrap();
+    fixture.stop_node();
+    std::fs::rename(&mounted, &unmounted).unwrap();
+    fixture.cluster.respawn_node(0).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    std::fs::rename(unmounted, mounted).unwrap();
+    assert_eq!(fixture.wait_for_import(), "kept");
+    let kept_count = fixture.sum_field("/disk/imported_blocks");
+    assert!(kept_count >= record_count, "{kept_count} of {record_count} records are kept");
+    wait_until("the client finds all blocks", || fixture.count_hits("acme") == BLOCK_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "the late drive has lost its blocks")]
+fn drive_that_is_mounted_after_the_start_keeps_its_blocks() {
+    let mut fixture = Fixture::start_with_three_drives();
+    let [mounted, unmounted] = ["a", "unmounted"].map(|name| fixture.directory.path().join(name));
+    let record_count = fixture.list_statuses()[0]["disk"]["block_count"].as_u64().unwrap();
+    fixture.stop_node();
+    std::fs::rename(&mounted, &unmounted).unwrap();
+    assert_eq!(fixture.start_node(), "kept");
+    std::fs::rename(unmounted, mounted).unwrap();
+    fixture.wait_for_healthy_drives();
+    assert!(fixture.sum_field("/disk/imported_blocks") >= record_count, "the late drive has lost its blocks");
+}
+
+/// Blocks the node's `open` of `path` for 45 s, or until the result is closed.
 #[allow(unsafe_code, reason = "rustix has no file leases")]
+fn take_file_lease(path: PathBuf) -> std::fs::File {
+    const F_SETSIG: libc::c_int = 10;
+    let file = std::fs::File::open(path).unwrap();
+    for (command, argument) in [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK)] {
+        // SAFETY: Both commands take an integer, and the descriptor is open.
+        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), command, argument) }, 0);
+    }
+    file
+}
+
+#[test]
+fn only_drive_keeps_its_blocks_through_a_slow_open() {
+    let mut fixture = Fixture::start_filled("");
+    fixture.stop_node();
+    let leased_file = take_file_lease(fixture.get_disk_path());
+    fixture.cluster.respawn_node(0).unwrap();
+    std::thread::sleep(Duration::from_secs(12));
+    drop(leased_file);
+    assert_eq!(fixture.wait_for_import(), "kept");
+}
+
+#[test]
 fn node_starts_without_a_drive_that_hangs() {
     let mut fixture = Fixture::start_with_three_drives();
-    // A file lease blocks the node's `open` for 45 s, or until it is closed.
-    let leased_file = fixture.expect_loss_of_one_drive(|fixture| {
-        const F_SETSIG: libc::c_int = 10;
-        let file = std::fs::File::open(fixture.get_drive_path("a")).unwrap();
-        for (command, argument) in [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK)] {
-            // SAFETY: Both commands take an integer, and the descriptor is open.
-            assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), command, argument) }, 0);
-        }
-        file
-    });
+    let leased_file =
+        fixture.expect_loss_of_one_drive(|fixture| take_file_lease(fixture.get_drive_path("a")));
     assert_eq!(fixture.list_drive_health(), [false, true, true]);
     drop(leased_file);
     fixture.wait_for_healthy_drives();
