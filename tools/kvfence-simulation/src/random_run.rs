@@ -202,6 +202,11 @@ fn run_extended_schedule(
         world.list_node_hosts().iter().all(|host| !world.is_running(*host)) || world.has_converged()
     });
     world.context.checker.report_if(has_recovered.is_none(), Violation::NoRecovery);
+    let has_moved_imports = world.run_until(disk_timeout, World::has_moved_imports);
+    world
+        .context
+        .checker
+        .report_if(defect.is_none() && has_moved_imports.is_none(), Violation::MisplacedCopy);
     world.set_load_factor(0, 0.0);
     let has_drained = world.run_until(RECOVERY_TIMEOUT, World::has_drained);
     world.context.checker.report_if(has_drained.is_none(), Violation::UndrainedClient);

@@ -385,6 +385,11 @@ impl World {
         &self.context.checker.violations
     }
 
+    /// Whether each imported copy is on one of its candidates.
+    pub fn has_moved_imports(&self) -> bool {
+        !self.nodes.values().any(|node| node.has_moving_import(&self.context))
+    }
+
     /// Whether the node at `host` has a process.
     pub fn is_running(&self, host: HostId) -> bool {
         self.nodes.contains_key(&host)

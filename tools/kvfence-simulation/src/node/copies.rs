@@ -69,6 +69,20 @@ impl Node {
         });
     }
 
+    /// Whether the node has an imported copy of which it is no candidate. An expired one does not move, and no simulated
+    /// node sweeps its memory.
+    pub fn has_moving_import(&self, context: &Context) -> bool {
+        let Some(store) = self.state.get_store() else { return false };
+        let mut names = Vec::new();
+        store.visit_copies(|namespace, key, _, _| {
+            names.extend(
+                (self.copy_check.moving_imports.get(key) == Some(&None)).then(|| (namespace.clone(), *key)),
+            );
+        });
+        let now = context.network.read_clock(self.host);
+        names.iter().any(|(namespace, key)| store.probe(namespace, key, Purpose::Recheck, now).is_some())
+    }
+
     /// Whether the node had an imported copy during the call of `miss`, and was no candidate of it.
     pub fn was_moving_import(&self, miss: &Miss) -> bool {
         let gone_at = self.copy_check.moving_imports.get(&miss.key);
