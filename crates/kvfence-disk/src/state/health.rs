@@ -98,8 +98,23 @@ pub(super) struct ReadMeter {
     progress_at: Timestamp,
     /// The last completion that has counted towards the rate.
     measured_at: Timestamp,
+    /// The sums over the completions, without `slowest`.
+    total: ReadSample,
+    /// The completion with the longest weighted time. One slow read says nothing about the rate, so it does not count.
+    slowest: ReadSample,
+}
+
+/// Bytes and the time that their reads took, weighted by their age.
+#[derive(Clone, Copy, Default)]
+struct ReadSample {
     read_bytes: f64,
     busy_seconds: f64,
+}
+
+impl ReadSample {
+    fn scale(self, factor: f64) -> Self {
+        Self { read_bytes: self.read_bytes * factor, busy_seconds: self.busy_seconds * factor }
+    }
 }
 
 impl ReadMeter {
@@ -119,8 +134,14 @@ impl ReadMeter {
         // One stall must not keep the estimate so high that no read is admitted that would correct it.
         let busy_time = Some(now.duration_since(self.progress_at)).filter(|&time| time < STALL_TIMEOUT);
         if let Some(busy_time) = busy_time {
-            self.read_bytes = self.read_bytes * decay + byte_count as f64;
-            self.busy_seconds = self.busy_seconds * decay + busy_time.as_secs_f64();
+            (self.total, self.slowest) = (self.total.scale(decay), self.slowest.scale(decay));
+            let mut sample =
+                ReadSample { read_bytes: byte_count as f64, busy_seconds: busy_time.as_secs_f64() };
+            if sample.busy_seconds > self.slowest.busy_seconds {
+                std::mem::swap(&mut sample, &mut self.slowest);
+            }
+            self.total.read_bytes += sample.read_bytes;
+            self.total.busy_seconds += sample.busy_seconds;
             self.measured_at = self.measured_at.max(now);
         }
         self.progress_at = self.progress_at.max(now);
@@ -136,8 +157,8 @@ impl ReadMeter {
         if self.is_outdated(now) {
             return Duration::ZERO;
         }
-        let seconds =
-            (self.in_flight_bytes + queued_bytes) as f64 * self.busy_seconds / self.read_bytes.max(1.0);
+        let seconds = (self.in_flight_bytes + queued_bytes) as f64 * self.total.busy_seconds
+            / self.total.read_bytes.max(1.0);
         let silence =
             if self.in_flight_bytes > 0 { now.duration_since(self.progress_at) } else { Duration::ZERO };
         Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX).max(silence)

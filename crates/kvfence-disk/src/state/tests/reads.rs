@@ -202,7 +202,7 @@ fn a_block_that_leaves_memory_during_its_write_is_overloaded_until_that_ends() {
 
 #[test]
 fn one_slow_read_does_not_outlast_an_idle_time_or_a_light_load() {
-    for (interval_milliseconds, read_count) in [(5000, 0), (100, 80)] {
+    for (interval_milliseconds, read_count) in [(5000, 0), (100, 80), (1, 0), (1, 3)] {
         let mut fixture = Fixture::new(create_config(16, 100));
         fixture.store_blocks("a", 0..200);
         for number in 0..=read_count {
