@@ -67,6 +67,6 @@ Not measured: the amplification with a maximum age, and a real drive.
 - A drain of small blocks takes 1.1 to 1.8 times as long, probably for the second offers, so fewer of them move within a timeout.
 - A drive that stays out of use holds a drain for all of `--drain-timeout`, and a joiner in `transit`, though ready, for 60 minutes. Before, its blocks were declined at once.
 - Blocks that a receiver has in memory but has not written count as lost in a drain that times out.
-- An imported copy of which the node is no candidate is `not_found` until it has moved. The simulation's check `MisplacedCopy` exempts exactly those copies, and the histories check that they go.
+- An imported copy of which the node is no candidate is `not_found` until it has moved. The simulation's check `MisplacedCopy` allows exactly those copies until the ring has settled, and then checks that they have moved.
   `FalseMiss` also exempts a copy of the same key that another node commits during the call. Its first version exempted every copy of that key, which a reviewer (a model) found too weak.
 - The protocol has three more decisions, behind a capability. No stored format has changed.

@@ -5,4 +5,4 @@
 - **Cause.** A scan removes each copy of which the node is no candidate, because a handover has preceded that. An imported copy was in none.
 - **Fix.** Such a copy is offered to its first target, and deleted at its receipt. Its commit id shows that it is imported. No join waits for it, but a drain does.
 - **Tests.** `returning_node_offers_the_records_that_joins_have_excluded` and `written_block_is_a_hit_once_the_ring_has_settled`.
-- **Cost.** The block is `not_found` until it has moved. The simulation's `MisplacedCopy` had demanded the deletion, and now exempts imported copies.
+- **Cost.** The block is `not_found` until it has moved. The simulation's `MisplacedCopy` had demanded the deletion, and now allows imported copies until the ring has settled.

@@ -4,10 +4,13 @@ Found in the simulation, and listed as unavoidable in [Reverts and copies](../re
 
 **Cause.** etcd is restored to a ring without members, a node joins, and within 6 s a second restore brings back the later ring. Its members have had no gap, so they remain witnesses. The joiner is an only member, and serves through what looks like an outage.
 
-**Fix.** A node waits 6 s without a store error before it joins a ring that has no members, as it already did in a new generation. A restored ring with members needs no further wait:
+**Fix.** A node waits 6 s before it joins a ring that has no members, as it already did in a new generation. A restored ring with members needs no further wait:
 running ones end its generation, and the removal of dead ones takes longer than 6 s.
 
 The first version did not restart the wait at a store error. An independent tester (a model) showed 50 of 50 purged hits with a joiner that had read the empty ring before the first restore.
+The second version restarted it at every error, and another tester showed that no ring formed behind a proxy that closes each connection after 4 s.
+Now an error restarts the wait if the node had no result for over 2 s. The history that it has missed must hold a join, an operator's `--old-nodes-stopped` (or there is no witness), a snapshot and a restore.
+[Membership](../../docs/membership.md#limits) lists the assumption that those take longer. `first_ring_forms_between_frequent_store_errors` is the test.
 
 | Option | Cost |
 |---|---|

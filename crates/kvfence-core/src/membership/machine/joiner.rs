@@ -1,6 +1,7 @@
 //! A node without an epoch. It finds or founds the ring of its secret, deletes its own old records, and registers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::process::{Goal, Process};
 use super::view::{Action, View, ViewReads};
@@ -21,6 +22,10 @@ use crate::membership::store::{Selector, Transaction, Write};
 use crate::membership::timing::MAX_MEMBER_TIMEOUT;
 use crate::ring::{Generation, MemberState};
 use crate::time::Timestamp;
+
+/// A store error within a silence of this length does not restart the wait for an empty ring, which frequent errors would never let end.
+/// The restore that the wait guards against would have to follow a join, a purge and a snapshot within the same silence.
+const MAX_HARMLESS_SILENCE: Duration = Duration::from_secs(2);
 
 /// A join in flight. If its result is lost or late, the process deletes the record and joins under another incarnation.
 #[derive(Clone, Debug)]
@@ -74,8 +79,12 @@ impl Joiner {
     }
 
     /// Discards what a restore could have invalidated. Unlike a member, a joiner has no record that would show one.
-    pub fn handle_interruption(&mut self, now: Timestamp) {
-        (self.can_join, self.found_at) = (false, now);
+    /// `silence` is the time since the last result before the error.
+    pub fn handle_interruption(&mut self, silence: Duration, now: Timestamp) {
+        self.can_join = false;
+        if silence > MAX_HARMLESS_SILENCE {
+            self.found_at = now;
+        }
         if let Some(view) = &mut self.view {
             view.monitor.restart_timers(now);
             view.cache.require_full_read();

@@ -231,7 +231,8 @@ impl Machine {
         let was_interrupted = has_failed
             || self.store.last_result_at.is_some_and(|time| now > time + timing.heartbeat_interval() * 5 / 2)
             || now > sent_at + timing.request_timeout();
-        let had_outage = self.store.last_result_at.is_some_and(|time| now > time + timing.member_timeout);
+        let silence = self.store.last_result_at.map_or(Duration::ZERO, |time| now.duration_since(time));
+        let had_outage = silence > timing.member_timeout;
         (self.store.last_result_at, self.store.retry_at) = (Some(now), None);
         if was_interrupted {
             self.store.resumed_at = Some(now);
@@ -248,7 +249,7 @@ impl Machine {
             if has_failed && had_outage { Some(revision) } else { earlier_revision };
         if has_failed {
             match &mut self.role {
-                Role::Joiner(joiner) => joiner.handle_interruption(now),
+                Role::Joiner(joiner) => joiner.handle_interruption(silence, now),
                 Role::Member(member) => member.view.monitor.restart_timers(now),
             }
         }

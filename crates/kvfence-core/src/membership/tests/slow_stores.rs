@@ -71,6 +71,17 @@ fn crashed_member_is_removed_and_not_lost_between_frequent_store_errors() {
     assert!(lost_epochs.is_empty(), "known issue: a vote needs a member timeout without a store error");
 }
 
+#[test]
+fn first_ring_forms_between_frequent_store_errors() {
+    let mut cluster = Cluster::default();
+    cluster.add_nodes(3);
+    for _ in 0..4 {
+        cluster.run_for(SECOND * 3);
+        cluster.restore_store(&cluster.store.clone());
+    }
+    assert_eq!(cluster.read_ring().members.len(), 3);
+}
+
 /// The crash gives the slow node a vote to write between two heartbeats.
 #[test]
 fn node_with_a_write_to_make_keeps_its_epoch_behind_a_queue_of_2700_ms() {
