@@ -36,6 +36,17 @@ fn nodes_keep_their_epochs_however_many_get_the_store_back_first() {
 }
 
 #[test]
+#[should_panic(expected = "half of the ring was removed")]
+fn half_of_the_ring_keeps_its_epochs_without_the_store_after_a_short_outage() {
+    let mut cluster = Cluster::default().start(6);
+    cluster.set_store_reachable(false);
+    cluster.run_for(SECOND * 2);
+    set_store_reachable(&mut cluster, 0..3, true);
+    cluster.run_for(SECOND * 30);
+    assert_eq!(cluster.read_ring().members.len(), 6, "half of the ring was removed");
+}
+
+#[test]
 fn new_process_that_alone_has_the_store_makes_no_serving_node_lost() {
     let mut cluster = Cluster::default().start(12);
     cluster.set_store_reachable(false);

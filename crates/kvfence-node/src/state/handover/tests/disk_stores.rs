@@ -64,6 +64,32 @@ fn store_calls_that_outrun_the_drive_lose_no_committed_block() {
     assert!(committed == hits, "{} committed blocks were never written", committed.len() - hits.len());
 }
 
+#[test]
+#[should_panic(expected = "committed blocks were never written")]
+fn store_call_below_a_quota_of_reused_blocks_with_records_loses_no_committed_block() {
+    let mut cluster = create_node(Some(32), Duration::ZERO);
+    for round in 1..=30 {
+        for number in (1000 * round..1000 * round + 2).chain(500..532) {
+            let key = create_key(number);
+            cluster.nodes[0].store.probe(&cluster.namespace, &key, Purpose::Restore, cluster.now);
+            if cluster.nodes[0].store.get(&cluster.namespace, &key, cluster.now).is_none() {
+                let batch = cluster.create_batch(0, number..number + 1);
+                let request = create_reserve_request(&batch, Some(0), round << 20 | number);
+                let mut run = cluster.nodes[0].store.reserve_run(&request, cluster.now, || true).unwrap();
+                _ = run.results.remove(0).map(|reservation| cluster.commit_block(reservation, number));
+            }
+        }
+        cluster.run_for(SECOND);
+    }
+    cluster.stall_drives(0, SECOND);
+    let (committed, hits) = store_blocks(cluster, (0..26).rev(), BLOCK_COUNT);
+    assert!(
+        committed.len() == hits.len(),
+        "{} committed blocks were never written",
+        committed.len() - hits.len()
+    );
+}
+
 /// The leading block needs the memory of the last one, and cannot wait for a write.
 #[test]
 #[should_panic(expected = "committed blocks were never written")]
