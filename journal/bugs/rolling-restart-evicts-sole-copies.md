@@ -10,3 +10,7 @@
 - **Wrong guess.** The design expected that the second case cannot pass, because a drain cannot know that its node returns.
 - **Remains.** On disks that already evict, a drain displaces the oldest records as stores do, also if its node returns. `restart_beside_disks_that_evict_loses_no_further_block` is expected to fail.
 - **Cost.** Copies of up to half a segment for each one that is freed, within the write limit. An entry in an ordered set for each duplicate.
+
+**Open: reads during the restart.** An independent tester (a model) lost 836 to 900 of 8,928 blocks on disks that were 70% full while a client restored every prompt, and none without the restores.
+A use clears `is_moved`, so that a popular block outlasts a permanent removal. The next move then evicts a sole copy, and `has_evicted` lets later ones do so too.
+The expected failure is `rolling_restart_evicts_no_sole_copy_while_clients_read_all_blocks`.

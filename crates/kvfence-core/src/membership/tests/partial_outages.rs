@@ -16,7 +16,9 @@ fn set_store_reachable(cluster: &mut Cluster, indexes: Range<usize>, is_reachabl
 #[test]
 fn nodes_keep_their_epochs_however_many_get_the_store_back_first() {
     for (node_count, early_count) in [(2, 1), (6, 1), (6, 3), (6, 5), (24, 1), (24, 12), (24, 23)] {
-        for outage in [SECOND * 7, SECOND * 20] {
+        // After a short outage, a majority with the store removes the rest.
+        let short_outage = (2 * early_count < node_count).then_some(SECOND * 2);
+        for outage in short_outage.into_iter().chain([SECOND * 7, SECOND * 20]) {
             let mut cluster = Cluster::default().start(node_count);
             let epochs = cluster.list_serving_epochs();
             cluster.set_store_reachable(false);

@@ -60,6 +60,23 @@ fn rolling_restart_of_full_disks_evicts_no_sole_copy() {
 }
 
 #[test]
+#[should_panic(expected = "the restarts have evicted sole copies")]
+fn rolling_restart_evicts_no_sole_copy_while_clients_read_all_blocks() {
+    let mut cluster = Cluster::with_disks(4, create_disk_config(1, 400), BLOCK_COUNT);
+    assert_eq!(cluster.count_absent_blocks(BLOCK_COUNT), 0);
+    let keys = Vec::from_iter((0..BLOCK_COUNT).map(create_key));
+    for index in 0..4 {
+        cluster.drain_node(index);
+        cluster.list_members().into_iter().for_each(|member| cluster.record_reads(member, &keys));
+        cluster.return_node(index);
+        cluster.run_for(3 * SECOND);
+        cluster.list_members().into_iter().for_each(|member| cluster.record_reads(member, &keys));
+    }
+    cluster.settle_on_disks();
+    assert_eq!(cluster.count_absent_blocks(BLOCK_COUNT), 0, "the restarts have evicted sole copies");
+}
+
+#[test]
 fn drain_displaces_the_oldest_records_of_a_disk_that_has_wrapped() {
     let mut cluster = Cluster::with_disks(2, create_disk_config(1, 400), BLOCK_COUNT);
     assert_eq!(cluster.drain_node(0), (DrainEnd::Complete, 0));
@@ -149,6 +166,17 @@ fn returning_node_offers_the_records_that_joins_have_excluded() {
     cluster.settle_on_disks();
     cluster.return_node(0);
     assert_all_written(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "no candidate has an imported block")]
+fn imported_records_that_joins_have_excluded_are_readable_before_they_move() {
+    let mut cluster = create_cluster(4, 1);
+    cluster.remove_node(0);
+    (0..3).for_each(|_| _ = cluster.add_node());
+    cluster.settle_on_disks();
+    cluster.return_node(0);
+    assert_eq!(cluster.count_absent_blocks(BLOCK_COUNT), 0, "no candidate has an imported block");
 }
 
 #[test]
