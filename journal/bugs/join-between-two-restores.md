@@ -12,6 +12,9 @@ The second version restarted it at every error, and another tester showed that n
 Now an error restarts the wait if the node had no result for over 2 s. The history that it has missed must hold a join, an operator's `--old-nodes-stopped` (or there is no witness), a snapshot and a restore.
 [Membership](../../docs/membership.md#limits) lists the assumption that those take longer. `first_ring_forms_between_frequent_store_errors` is the test.
 
+**Open.** A third tester added a round trip of 0.3 s to that proxy. Each reconnection then takes over 2 s, and again no ring forms; 0.4.0 forms one in 12 to 14 s. A longer threshold would widen the assumption, and the hits after a purge were worse than this.
+Untried: join after 6 s in all, and use no promises until 6 s have passed without an error. The expected failure is `first_ring_forms_between_frequent_reconnections_of_two_seconds`.
+
 | Option | Cost |
 |---|---|
 | Each store error ends a witness | Purges return 5 minutes late after each restart of an etcd member |

@@ -21,3 +21,6 @@ A later drive still loses its blocks, because the index has one import: `drive_t
 The same tester froze the second of two drives before SIGTERM. The thread that wrote its checkpoint blocked in the kernel, so the process kept its descriptors, and the next one found the healthy drive "in use".
 A stopping node now unlocks all files after the checkpoint or its timeout. Test: `stop_unlocks_the_drives_while_their_files_stay_open`.
 The old process still stays until the call returns. Only I/O in another process would avoid that, which was not attempted.
+
+**Open: the second restart.** Beside a FUSE drive that stalls reads, an independent tester (a model) saw the second restart fail with "in use by another node" (5 of 5). `DriveFile::open` locks the file and hangs in the header's read,
+so `Drive::unlock` has no file yet. The hung process also keeps its memory (543 MiB with `--memory=512MiB`).

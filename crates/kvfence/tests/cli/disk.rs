@@ -280,6 +280,15 @@ fn checkpoint_with_a_damaged_start_costs_only_one_restart() {
 }
 
 #[test]
+#[should_panic(expected = "the checkpoint has used no fallback path")]
+fn checkpoint_uses_a_fallback_path_beside_a_directory() {
+    let mut fixture = Fixture::start_filled("");
+    std::fs::create_dir(fixture.get_checkpoint_path()).unwrap();
+    fixture.stop_node();
+    assert_eq!(fixture.start_node(), "kept", "the checkpoint has used no fallback path");
+}
+
+#[test]
 fn checkpoint_of_a_deleted_disk_file_is_not_imported() {
     let mut fixture = Fixture::start_filled("");
     fixture.stop_node();

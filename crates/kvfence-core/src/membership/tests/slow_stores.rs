@@ -82,6 +82,18 @@ fn first_ring_forms_between_frequent_store_errors() {
     assert_eq!(cluster.read_ring().members.len(), 3);
 }
 
+#[test]
+#[should_panic(expected = "no ring has formed")]
+fn first_ring_forms_between_frequent_reconnections_of_two_seconds() {
+    let mut cluster = Cluster::default();
+    cluster.add_nodes(3);
+    for is_reachable in [true, false].repeat(12) {
+        cluster.set_store_reachable(is_reachable);
+        cluster.run_for(SECOND * if is_reachable { 4 } else { 2 });
+    }
+    assert_eq!(cluster.list_serving_epochs().len(), 3, "no ring has formed");
+}
+
 /// The crash gives the slow node a vote to write between two heartbeats.
 #[test]
 fn node_with_a_write_to_make_keeps_its_epoch_behind_a_queue_of_2700_ms() {
