@@ -137,7 +137,6 @@ def test_short_calls_with_millions_of_segments_meet_their_deadline(client, tenan
         assert time.thread_time() - started_at < DEADLINE_ALLOWANCE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one thread ends the calls, block by block")
 def test_burst_of_long_calls_meets_its_deadline():
     keys = kvfence.Identity("acme", "v1", "layout", block_tokens=1).derive_keys(range(1 << 15))
     with socket.create_server(("127.0.0.1", 0)) as listener:

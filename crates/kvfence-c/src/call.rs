@@ -166,9 +166,7 @@ impl Request<'_> {
     unsafe fn write_outcome(&self, output: *mut *mut KvfenceOutcome) -> *mut KvfenceError {
         // SAFETY: the header's contract for pointers.
         unsafe {
-            write_handle(output, || {
-                Ok(self.start_call()?.call.wait_shared(Duration::MAX).map(KvfenceOutcome))
-            })
+            write_handle(output, || Ok(self.start_call()?.call.wait_lazy(Duration::MAX).map(KvfenceOutcome)))
         }
     }
 }
@@ -304,7 +302,7 @@ pub unsafe extern "C" fn kvfence_call_wait(
     timeout_us: u64,
     output: *mut *mut KvfenceOutcome,
 ) -> *mut KvfenceError {
-    let wait = || Ok(get_call(call)?.wait_shared(Duration::from_micros(timeout_us)).map(KvfenceOutcome));
+    let wait = || Ok(get_call(call)?.wait_lazy(Duration::from_micros(timeout_us)).map(KvfenceOutcome));
     // SAFETY: the header's contract for pointers.
     unsafe { write_handle(output, wait) }
 }

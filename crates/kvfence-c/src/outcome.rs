@@ -3,13 +3,14 @@
 use std::ffi::c_char;
 use std::sync::Arc;
 
-use kvfence_client::{BlockOutcome, Outcome, Reason, Status};
+use kvfence_client::bindings::LazyOutcome;
+use kvfence_client::{Reason, Status};
 
 /// The result of a call, block by block.
-pub struct KvfenceOutcome(pub(crate) Arc<Outcome>);
+pub struct KvfenceOutcome(pub(crate) Arc<LazyOutcome>);
 
-fn get_block(outcome: Option<&KvfenceOutcome>, index: usize) -> Option<&BlockOutcome> {
-    outcome?.0.blocks.get(index)
+fn find_result(outcome: Option<&KvfenceOutcome>, index: usize) -> Option<(Status, Reason)> {
+    outcome?.0.find_result(index).map(|(status, reason, _)| (status, reason))
 }
 
 fn get_name(names: &[&'static str], number: u32) -> *const c_char {
@@ -26,13 +27,13 @@ pub extern "C" fn kvfence_outcome_get_prefix_blocks(outcome: Option<&KvfenceOutc
 /// Returns the `KVFENCE_STATUS_*` of the block of key `index`, or 0 without such a block.
 #[unsafe(no_mangle)]
 pub extern "C" fn kvfence_outcome_get_status(outcome: Option<&KvfenceOutcome>, index: usize) -> u32 {
-    get_block(outcome, index).map_or(0, |block| block.status as u32 + 1)
+    find_result(outcome, index).map_or(0, |(status, _)| status as u32 + 1)
 }
 
 /// Returns the `KVFENCE_REASON_*` of the block of key `index`, or 0 without such a block.
 #[unsafe(no_mangle)]
 pub extern "C" fn kvfence_outcome_get_reason(outcome: Option<&KvfenceOutcome>, index: usize) -> u32 {
-    get_block(outcome, index).map_or(0, |block| block.reason as u32 + 1)
+    find_result(outcome, index).map_or(0, |(_, reason)| reason as u32 + 1)
 }
 
 /// Frees an outcome.

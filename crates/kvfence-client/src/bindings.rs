@@ -8,6 +8,7 @@ pub use kvfence_net::descriptors::{DescriptorGuard, Holder, wait_for_descriptor_
 use kvfence_net::fork::get_process_key;
 
 pub use crate::memory::SegmentTable;
+pub use crate::state::LazyOutcome;
 
 /// The longest timeout that a binding accepts.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);

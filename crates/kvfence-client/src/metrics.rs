@@ -5,6 +5,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use kvfence_host_cache::HostCache;
@@ -12,14 +14,20 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use tokio::runtime::Handle;
 
-use crate::outcome::{BlockSource, Operation, Outcome, Reason, Status};
-use crate::state::Notice;
+use crate::outcome::{BlockSource, Operation, Reason, Status};
+use crate::state::{LazyOutcome, Notice};
 use crate::sync::Mutex;
 
 /// The upper bounds of the latency histogram, in seconds.
 const BUCKET_BOUNDS: [f64; 13] =
     [0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.25, 0.5, 1.0, f64::MAX];
+
+/// The thread that ends a call reads at most this many blocks for the metrics, which takes about a microsecond.
+const MAX_INLINE_BLOCKS: usize = 256;
+/// Longer calls are counted in batches, and after the deadlines that they may share with others have been met.
+const COUNT_DELAY: Duration = Duration::from_millis(100);
 
 type Labels = Vec<(&'static str, &'static str)>;
 
@@ -41,37 +49,92 @@ struct Totals {
     ring_changes: u64,
 }
 
+impl Totals {
+    fn add_call(&mut self, outcome: &LazyOutcome, elapsed: Duration) {
+        let (operation, unskipped_count) = (outcome.operation(), outcome.unskipped_count());
+        let call = self.calls.entry(operation).or_default();
+        call.bucket_counts[BUCKET_BOUNDS.partition_point(|&bound| bound < elapsed.as_secs_f64())] += 1;
+        call.seconds += elapsed.as_secs_f64();
+        call.requested_blocks += outcome.block_count() as u64;
+        call.prefix_blocks += outcome.prefix_blocks as u64;
+        let mut start = 0;
+        while let Some(result @ (status, reason, source)) = outcome.find_result(start) {
+            let end = match start < unskipped_count {
+                true => (start + 1..unskipped_count)
+                    .find(|&index| outcome.find_result(index) != Some(result))
+                    .unwrap_or(unskipped_count),
+                false => outcome.block_count(),
+            };
+            *self.blocks.entry((operation, status, reason)).or_default() += (end - start) as u64;
+            if let Some(source) = source {
+                *self.restored_blocks.entry(source).or_default() += (end - start) as u64;
+            }
+            start = end;
+        }
+    }
+}
+
+struct Counters {
+    totals: Mutex<Totals>,
+    /// The ended calls that `totals` lacks, with their durations.
+    uncounted_sender: Sender<(Arc<LazyOutcome>, Duration)>,
+    uncounted_calls: Mutex<Receiver<(Arc<LazyOutcome>, Duration)>>,
+    /// Whether a task waits to count them.
+    is_scheduled: AtomicBool,
+}
+
+impl Counters {
+    fn count_queued_calls(&self) {
+        for (outcome, elapsed) in self.uncounted_calls.lock().try_iter() {
+            self.totals.lock().add_call(&outcome, elapsed);
+        }
+    }
+}
+
 /// Clones share their counters.
 #[derive(Clone)]
 pub(crate) struct Metrics {
-    totals: Arc<Mutex<Totals>>,
+    counters: Arc<Counters>,
     cache: Option<Arc<HostCache>>,
 }
 
 impl Metrics {
     pub(crate) fn new(cache: Option<Arc<HostCache>>) -> Self {
-        Self { totals: Arc::default(), cache }
+        let (uncounted_sender, receiver) = channel();
+        let counters = Counters {
+            totals: Mutex::default(),
+            uncounted_sender,
+            uncounted_calls: Mutex::new(receiver),
+            is_scheduled: AtomicBool::new(false),
+        };
+        Self { counters: Arc::new(counters), cache }
     }
 
-    pub(crate) fn count_call(&self, operation: Operation, outcome: &Outcome, elapsed: Duration) {
-        let mut totals = self.totals.lock();
-        let call = totals.calls.entry(operation).or_default();
-        call.bucket_counts[BUCKET_BOUNDS.partition_point(|&bound| bound < elapsed.as_secs_f64())] += 1;
-        call.seconds += elapsed.as_secs_f64();
-        call.requested_blocks += outcome.blocks.len() as u64;
-        call.prefix_blocks += outcome.prefix_blocks as u64;
-        for run in
-            outcome.blocks.chunk_by(|a, b| (a.status, a.reason, a.source) == (b.status, b.reason, b.source))
+    /// Takes bounded time and waits for no reader. A long call is counted on `runtime`, or by the next reader.
+    pub(crate) fn count_call(&self, outcome: &Arc<LazyOutcome>, elapsed: Duration, runtime: &Handle) {
+        if outcome.unskipped_count() <= MAX_INLINE_BLOCKS
+            && let Some(mut totals) = self.counters.totals.try_lock()
         {
-            *totals.blocks.entry((operation, run[0].status, run[0].reason)).or_default() += run.len() as u64;
-            if let Some(source) = run[0].source {
-                *totals.restored_blocks.entry(source).or_default() += run.len() as u64;
-            }
+            return totals.add_call(outcome, elapsed);
+        }
+        _ = self.counters.uncounted_sender.send((outcome.clone(), elapsed));
+        if !self.counters.is_scheduled.swap(true, Ordering::AcqRel) {
+            let counters = self.counters.clone();
+            runtime.spawn(async move {
+                tokio::time::sleep(COUNT_DELAY).await;
+                counters.is_scheduled.swap(false, Ordering::AcqRel);
+                counters.count_queued_calls();
+            });
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn lock_totals(&self) -> impl Sized {
+        self.counters.totals.lock()
+    }
+
     pub(crate) fn count_notice(&self, notice: &Notice) {
-        let totals = &mut *self.totals.lock();
+        let totals = &mut *self.counters.totals.lock();
         let counter = match *notice {
             Notice::RingChanged => &mut totals.ring_changes,
             Notice::ConnectionFailed(reason) => totals.connection_errors.entry(reason).or_default(),
@@ -99,7 +162,8 @@ fn list_by_label<K: Copy, V>(
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let totals = self.totals.lock().clone();
+        self.counters.count_queued_calls();
+        let totals = self.counters.totals.lock().clone();
         let list_calls = |get_value| list_by_label(&totals.calls, "operation", Operation::as_str, get_value);
         let list_reasons = |values| list_by_label(values, "reason", Reason::as_str, u64::clone);
         let blocks = totals.blocks.iter().map(|(&(operation, status, reason), &count)| {

@@ -185,6 +185,11 @@ define_named_enum! {
 }
 
 impl Reason {
+    /// Whether the block counts for [`Outcome::prefix_blocks`] if all earlier ones do.
+    pub(crate) fn extends_prefix(self) -> bool {
+        matches!(self, Self::Ok | Self::AlreadyPresent)
+    }
+
     /// Returns the status of a restored or looked-up block.
     pub(crate) fn to_read_status(self) -> Status {
         match self {
@@ -320,8 +325,10 @@ pub struct Outcome {
 
 impl Outcome {
     pub(crate) fn from_blocks(blocks: Vec<BlockOutcome>) -> Self {
-        let is_usable = |block: &&BlockOutcome| matches!(block.reason, Reason::Ok | Reason::AlreadyPresent);
-        Self { prefix_blocks: blocks.iter().take_while(is_usable).count(), blocks }
+        Self {
+            prefix_blocks: blocks.iter().take_while(|block| block.reason.extends_prefix()).count(),
+            blocks,
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::io::{CallContext, Driver};
 use crate::outcome::{Outcome, Reason};
+use crate::state::LazyOutcome;
 
 /// Observes and cancels a call, from any thread.
 #[derive(Clone)]
@@ -33,11 +34,17 @@ impl Call {
 
     /// Like [`Self::wait`], but returns `None` if the call is still running after `timeout`.
     pub fn wait_timeout(&self, timeout: Duration) -> Option<Outcome> {
-        self.wait_shared(timeout).map(Arc::unwrap_or_clone)
+        self.wait_lazy(timeout).map(|outcome| outcome.to_outcome())
     }
 
     /// Like [`Self::wait_timeout`], but does not copy the outcome.
     pub fn wait_shared(&self, timeout: Duration) -> Option<Arc<Outcome>> {
+        self.wait_lazy(timeout).map(|outcome| outcome.get_shared().clone())
+    }
+
+    /// Like [`Self::wait_timeout`], but takes no time for each block.
+    #[doc(hidden)]
+    pub fn wait_lazy(&self, timeout: Duration) -> Option<Arc<LazyOutcome>> {
         let remaining = self.context.deadline.saturating_duration_since(Instant::now());
         let outcome = self.context.wait_for_outcome(timeout.min(remaining));
         // Ending the call on this thread means that only one thread has to be scheduled in time.
@@ -53,7 +60,7 @@ impl Call {
         }
         // The callback keeps its thread pool alive even if the client is dropped first.
         let runtime = self.driver.get_runtime().clone();
-        self.context.memory.access.on_release(move || {
+        self.on_release(move || {
             runtime.callbacks.clone().submit(move || {
                 let _runtime = runtime;
                 callback();
@@ -61,10 +68,17 @@ impl Call {
         });
     }
 
+    /// Like [`Self::on_done`], on the thread that ends the call, so that no further one must be scheduled in time.
+    /// `listener` must neither block nor panic.
+    #[doc(hidden)]
+    pub fn on_release(&self, listener: impl FnOnce() + Send + 'static) {
+        self.context.memory.access.on_release(listener);
+    }
+
     /// Completes when the call ends.
     pub(crate) fn wait_async(&self) -> impl Future<Output = ()> + use<> {
         let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-        self.context.memory.access.on_release(move || drop(sender));
+        self.on_release(move || drop(sender));
         async { _ = receiver.await }
     }
 }

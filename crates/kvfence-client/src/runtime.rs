@@ -43,7 +43,7 @@ impl Runtime {
         self.control.get_handle(1)
     }
 
-    /// The thread for scans of the host cache, which may block. They allocate megabytes, and glibc keeps freed memory
+    /// The thread for work that may block or take long, such as scans of the host cache. Those allocate megabytes, and glibc keeps freed memory
     /// for each thread, so they must not move between threads.
     pub(crate) fn maintenance(&self) -> &Handle {
         self.control.get_handle(2)

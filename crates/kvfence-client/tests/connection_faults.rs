@@ -138,7 +138,7 @@ impl Driver {
                 }
                 Action::Watch { connection } => _ = self.watched_ids.insert(connection),
                 Action::Notify(Notice::BreakerOpened { .. }) => self.opened_breaker_count += 1,
-                Action::Finish { outcome, .. } => last_outcome = Some(outcome),
+                Action::Finish { outcome, .. } => last_outcome = Some(outcome.to_outcome()),
                 _ => {}
             }
         }

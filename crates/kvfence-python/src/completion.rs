@@ -78,7 +78,7 @@ impl CompletionQueue {
         state.next_id += 1;
         state.handles.insert(id, handle);
         match call {
-            Some(call) => call.on_done(move || notifier.push_id(id)),
+            Some(call) => call.on_release(move || notifier.push_id(id)),
             None => notifier.push_id(id),
         }
         Ok(())

@@ -57,7 +57,7 @@ impl BufferOwner for Mutex<State> {
                 py.detach(|| call.cancel());
             }
             // The submission keeps the client's threads alive. After a `MemoryError`, it stays until the next poll.
-            let outcome = Outcome::from(call.wait_shared(Duration::MAX).expect("the call is done"));
+            let outcome = Outcome::from(call.wait_lazy(Duration::MAX).expect("the call is done"));
             if let Ok(outcome) = Py::new(py, outcome) {
                 let mut state = acquire_lock(self);
                 let previous = matches!(*state, State::Running { .. })
@@ -137,7 +137,7 @@ impl Handle {
                 None => Outcome::create_failure(self.block_count, self.status_after_fork, "forked"),
                 Some(submission) if submission.call.is_done() => {
                     submission.charge.iter().for_each(|charge| charge.release());
-                    submission.call.wait_shared(Duration::MAX).expect("the call is done").into()
+                    submission.call.wait_lazy(Duration::MAX).expect("the call is done").into()
                 }
                 Some(_) => return Ok(None),
             },
@@ -167,7 +167,7 @@ impl Handle {
     pub(crate) fn result(&self, py: Python<'_>) -> PyResult<Py<Outcome>> {
         let outcome = wait_interruptibly(py, |interval| {
             if let Some(call) = self.get_call().filter(|call| !call.is_done()) {
-                py.detach(|| call.wait_shared(interval));
+                py.detach(|| call.wait_lazy(interval));
             }
             self.poll_outcome(py)
         });

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kvfence_client::bindings::LazyOutcome;
 use kvfence_client::{BlockSource, Reason, Status};
 use kvfence_core::ring::Member;
 use pyo3::prelude::*;
@@ -54,13 +55,15 @@ impl From<&kvfence_client::BlockOutcome> for BlockOutcome {
 
 /// The blocks are converted on use, because a long chain's conversion would delay the call beyond its deadline.
 enum Blocks {
-    Results(Arc<kvfence_client::Outcome>),
+    Lazy(Arc<LazyOutcome>),
+    Results(kvfence_client::Outcome),
     Repeated(BlockOutcome, usize),
 }
 
 impl Blocks {
     fn iter(&self) -> Box<dyn ExactSizeIterator<Item = BlockOutcome> + '_> {
         match self {
+            Self::Lazy(outcome) => Box::new(outcome.blocks.iter().map(BlockOutcome::from)),
             Self::Results(outcome) => Box::new(outcome.blocks.iter().map(BlockOutcome::from)),
             Self::Repeated(block, count) => Box::new(std::iter::repeat_n(block.clone(), *count)),
         }
@@ -78,6 +81,10 @@ pub(crate) struct Outcome {
 }
 
 impl Outcome {
+    fn new(prefix_blocks: usize, blocks: Blocks) -> Self {
+        Self { prefix_blocks, blocks, block_list: PyOnceLock::new() }
+    }
+
     /// Returns the outcome of a restore that timed out before its submission.
     pub(crate) fn create_restore_timeout(block_count: usize, allow_holes: bool) -> Self {
         let create_block = |index| {
@@ -89,29 +96,25 @@ impl Outcome {
             kvfence_client::BlockOutcome { status, reason, member: None, source: None }
         };
         let blocks = (0..block_count).map(create_block).collect();
-        Arc::new(kvfence_client::Outcome { prefix_blocks: 0, blocks }).into()
+        kvfence_client::Outcome { prefix_blocks: 0, blocks }.into()
     }
 
     /// Returns the outcome of a call that the client does not carry out.
     pub(crate) fn create_failure(block_count: usize, status: Status, reason: &'static str) -> Self {
         let block = BlockOutcome { status: status.as_str(), reason, source: None, member: None };
-        Self { prefix_blocks: 0, blocks: Blocks::Repeated(block, block_count), block_list: PyOnceLock::new() }
+        Self::new(0, Blocks::Repeated(block, block_count))
     }
 }
 
 impl From<kvfence_client::Outcome> for Outcome {
     fn from(outcome: kvfence_client::Outcome) -> Self {
-        Arc::new(outcome).into()
+        Self::new(outcome.prefix_blocks, Blocks::Results(outcome))
     }
 }
 
-impl From<Arc<kvfence_client::Outcome>> for Outcome {
-    fn from(outcome: Arc<kvfence_client::Outcome>) -> Self {
-        Self {
-            prefix_blocks: outcome.prefix_blocks,
-            blocks: Blocks::Results(outcome),
-            block_list: PyOnceLock::new(),
-        }
+impl From<Arc<LazyOutcome>> for Outcome {
+    fn from(outcome: Arc<LazyOutcome>) -> Self {
+        Self::new(outcome.prefix_blocks, Blocks::Lazy(outcome))
     }
 }
 

@@ -1,21 +1,19 @@
 //! The data of one call that the caller and the I/O threads share.
 
-use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::keys::KeyChain;
-use kvfence_core::rendezvous::Ranking;
-use kvfence_core::ring::{Epoch, Ring};
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_host_cache::CacheKey;
 
 use super::stored_copies::StoredCopies;
 use crate::memory::CallerMemory;
-use crate::outcome::{BlockOutcome, Operation, Outcome, Reason, Status};
-use crate::state::{BlockResults, CallId, CallRequest, HORIZON_BLOCKS};
+use crate::outcome::{Operation, Reason, Status};
+use crate::state::{BlockResults, CallId, CallRequest, LazyOutcome, Owners};
 
 pub(crate) struct CallContext {
     pub(super) operation: Operation,
@@ -30,7 +28,7 @@ pub(crate) struct CallContext {
     /// Set when the state machine starts the call.
     pub(super) id: OnceLock<CallId>,
     /// Set before the access to `memory` is revoked.
-    pub(super) outcome: OnceLock<Arc<Outcome>>,
+    pub(super) outcome: OnceLock<Arc<LazyOutcome>>,
 }
 
 impl CallContext {
@@ -50,42 +48,22 @@ impl CallContext {
     }
 
     /// Returns the outcome if the call has ended and no thread accesses its memory any more. Never blocks.
-    pub(crate) fn get_outcome(&self) -> Option<&Arc<Outcome>> {
+    pub(crate) fn get_outcome(&self) -> Option<&Arc<LazyOutcome>> {
         self.outcome.get().filter(|_| self.memory.access.is_released())
     }
 
     /// Waits up to `timeout` for [`Self::get_outcome`].
-    pub(crate) fn wait_for_outcome(&self, timeout: Duration) -> Option<&Arc<Outcome>> {
+    pub(crate) fn wait_for_outcome(&self, timeout: Duration) -> Option<&Arc<LazyOutcome>> {
         self.memory.access.wait_for_release(timeout);
         self.get_outcome()
     }
 
     /// Returns an outcome that is correct whatever the state machine does until it ends the call. The settled blocks keep
     /// their results. No other block of a read is a hit, and any other block of a store may be committed.
-    pub(super) fn create_fallback_outcome(&self, reason: Reason, ring: &Ring) -> Outcome {
+    pub(super) fn create_fallback_outcome(&self, reason: Reason, owners: Arc<Owners>) -> LazyOutcome {
         let status =
             if self.operation == Operation::Store { Status::Unknown } else { reason.to_read_status() };
-        let mut outcome = self.results.create_outcome(reason, |_| status);
-        self.assign_owners(&mut outcome.blocks[..self.keys.len().min(HORIZON_BLOCKS)], ring);
-        outcome
-    }
-
-    /// Gives those of the leading `blocks` that have no member the owner of their run.
-    fn assign_owners(&self, blocks: &mut [BlockOutcome], ring: &Ring) {
-        let (ranking, (all_keys, positions, _)) =
-            (LazyCell::new(|| Ranking::new(ring)), self.keys.to_parts());
-        for run in ring.run_layout.split_chain(&self.keys.slice(..blocks.len())) {
-            let owner = LazyCell::new(|| {
-                let index = ranking.find_owner(all_keys[run.start].to_short_hash())?;
-                Some(Arc::new(ring.members[index].clone()))
-            });
-            let run_blocks =
-                &mut blocks[run.start.saturating_sub(positions.start)..run.end - positions.start];
-            run_blocks
-                .iter_mut()
-                .filter(|block| block.member.is_none())
-                .for_each(|block| block.member.clone_from(&owner));
-        }
+        LazyOutcome::new(self.results.clone(), owners, reason, move |_| status)
     }
 
     pub(super) fn block_bytes(&self) -> usize {

@@ -53,7 +53,14 @@ impl Deadlines {
 
     /// Removes the entry that expires at the deadline of `context`.
     pub(super) fn remove(&self, context: &CallContext) {
-        self.table.lock().calls.remove(&(context.deadline, std::ptr::from_ref(context).addr()));
+        // A later caller must not wait for the lock, and the entry is about to expire.
+        if Instant::now() < context.deadline {
+            self.table.lock().calls.remove(&(context.deadline, std::ptr::from_ref(context).addr()));
+        }
+    }
+
+    pub(super) fn has_expired_entry(&self) -> bool {
+        self.table.lock().calls.keys().next().is_some_and(|&(time, _)| time <= Instant::now())
     }
 
     /// Removes and returns the next entry that expires.

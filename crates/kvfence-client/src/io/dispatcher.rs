@@ -14,8 +14,9 @@ use super::call_context::CallContext;
 use super::commands::{Command, CommandQueue};
 use super::effects::{Effect, Resources};
 use super::events::Event;
-use crate::outcome::{Outcome, Reason};
+use crate::outcome::Reason;
 use crate::panics::abort_if_requested;
+use crate::state::LazyOutcome;
 use crate::state::{Action, CallId, CallRequest, CallerReport, ConnectionId, Notice, Settings, State};
 
 pub(super) enum Input {
@@ -100,7 +101,7 @@ impl Dispatcher {
                 let is_running =
                     |id: &&CallId| self.calls.get(id).is_some_and(|call| Arc::ptr_eq(call, &context));
                 if let Some(&id) = context.id.get().filter(is_running) {
-                    self.state.handle_call_end(now, id, reason);
+                    self.state.end_call(now, id, reason);
                 }
             }
             Input::Event { generation, event } => {
@@ -142,7 +143,7 @@ impl Dispatcher {
     fn restart(&mut self, new_call: Option<Arc<CallContext>>) {
         for context in std::mem::take(&mut self.calls).into_values().chain(new_call) {
             let outcome =
-                context.create_fallback_outcome(Reason::ConnectionFailed, &self.resources.get_ring());
+                context.create_fallback_outcome(Reason::ConnectionFailed, self.resources.owners.load_full());
             let effect = self.finish_call(context, outcome);
             self.add_effect(effect);
         }
@@ -163,7 +164,7 @@ impl Dispatcher {
     }
 
     /// Sets the outcome under the lock, so that a caller at its deadline finds it even if this thread is preempted.
-    fn finish_call(&self, context: Arc<CallContext>, outcome: Outcome) -> Effect {
+    fn finish_call(&self, context: Arc<CallContext>, outcome: LazyOutcome) -> Effect {
         self.resources.set_outcome(&context, outcome);
         Effect::RevokeAccess(context)
     }
@@ -214,6 +215,7 @@ impl Dispatcher {
                 return Some(Effect::Other(action, self.calls.get(&call).cloned()));
             }
             Action::Notify(Notice::RingChanged) => {
+                self.resources.owners.store(self.state.get_owners().clone());
                 return Some(Effect::ReplaceRing(self.resources.replace_ring(self.state.get_ring().clone())));
             }
             action => return Some(Effect::Other(action, None)),

@@ -1,5 +1,6 @@
 //! Decides which thread runs the state machine, and ends each call at its deadline.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -17,8 +18,9 @@ use super::events::{Event, EventSink};
 use crate::config::{CallOptions, ClientConfig, LookupMode};
 use crate::memory::CallerMemory;
 use crate::metrics::Metrics;
-use crate::outcome::{Operation, Outcome, Reason};
+use crate::outcome::{Operation, Reason};
 use crate::runtime::Runtime;
+use crate::state::LazyOutcome;
 use crate::state::{CallRequest, CallerReport};
 use crate::sync::Mutex;
 
@@ -34,6 +36,8 @@ struct Shared {
     dispatcher: Mutex<Dispatcher>,
     /// The inputs that wait for the lock on `dispatcher`, in order.
     inputs: Mutex<Vec<Input>>,
+    /// Whether a task waits on the control thread to run `inputs`.
+    is_delegated: AtomicBool,
     resources: Arc<Resources>,
     background_tasks: Mutex<Vec<AbortHandle>>,
 }
@@ -70,6 +74,7 @@ impl Driver {
         let shared = Arc::new(Shared {
             dispatcher: Mutex::new(Dispatcher::new(resources.create_settings(&config), resources.clone())),
             inputs: Mutex::default(),
+            is_delegated: AtomicBool::new(false),
             resources: resources.clone(),
             background_tasks: Mutex::default(),
         });
@@ -133,15 +138,9 @@ impl Driver {
     }
 
     /// Ends the call if it is running, and waits until no thread accesses its memory.
-    pub(crate) fn end_call<'a>(&self, context: &'a Arc<CallContext>, reason: Reason) -> &'a Arc<Outcome> {
-        if !self.request_end(context, reason) {
-            // The fallback outcome of a long chain takes as long as END_TIMEOUT, so the two must overlap.
-            let (requested_at, fallback) =
-                (Instant::now(), context.create_fallback_outcome(reason, &self.get_ring()));
-            if context.wait_for_outcome(END_TIMEOUT.saturating_sub(requested_at.elapsed())).is_none() {
-                self.shared.resources.set_outcome(context, fallback);
-                self.force_end(context, reason);
-            }
+    pub(crate) fn end_call<'a>(&self, context: &'a Arc<CallContext>, reason: Reason) -> &'a Arc<LazyOutcome> {
+        if !self.request_end(context, reason) && context.wait_for_outcome(END_TIMEOUT).is_none() {
+            self.force_end(context, reason);
         }
         context.wait_for_outcome(Duration::MAX).expect("a call has an outcome after its release")
     }
@@ -158,12 +157,12 @@ impl Driver {
     /// Ends a call without the state machine, whose lock may belong to a preempted thread. `request_end` must
     /// precede this, so that the state machine ends the call before it sees any result of the revocation.
     fn force_end(&self, context: &CallContext, reason: Reason) {
+        let resources = &self.shared.resources;
         if context.outcome.get().is_none() {
-            self.shared
-                .resources
-                .set_outcome(context, context.create_fallback_outcome(reason, &self.get_ring()));
+            resources
+                .set_outcome(context, context.create_fallback_outcome(reason, resources.owners.load_full()));
         }
-        self.shared.resources.revoke_access(context);
+        context.memory.access.revoke();
     }
 
     pub(crate) fn cancel_calls_and_close(&self) {
@@ -208,11 +207,18 @@ impl Driver {
         let deadlines = &self.shared.resources.deadlines;
         loop {
             let (expired_at, context) = deadlines.wait_for_expiry().await;
-            if expired_at > context.deadline {
+            if expired_at != context.deadline {
                 self.force_end(&context, Reason::Deadline);
-            } else if !self.request_end(&context, Reason::Deadline) {
-                deadlines.insert(expired_at + END_TIMEOUT, context);
+                continue;
             }
+            // The state machine takes longer for a call than the fallback, and a burst's times would add up.
+            if deadlines.has_expired_entry() {
+                self.queue_input(Input::EndCall(context.clone(), Reason::Deadline));
+                self.delegate_inputs();
+            } else if self.request_end(&context, Reason::Deadline) {
+                continue;
+            }
+            deadlines.insert(expired_at + END_TIMEOUT, context);
         }
     }
 
@@ -241,9 +247,13 @@ impl Driver {
     fn submit_input(&self, input: Input) {
         match self.shared.dispatcher.try_lock().filter(|_| !self.has_queued_inputs()) {
             Some(dispatcher) => _ = self.run_inputs(dispatcher, [input]),
-            None => self.shared.inputs.lock().push(input),
+            None => self.queue_input(input),
         }
         self.delegate_inputs();
+    }
+
+    fn queue_input(&self, input: Input) {
+        self.shared.inputs.lock().push(input);
     }
 
     fn has_queued_inputs(&self) -> bool {
@@ -252,9 +262,12 @@ impl Driver {
 
     /// Leaves the queued inputs to the control thread.
     fn delegate_inputs(&self) {
-        if self.has_queued_inputs() {
+        if self.has_queued_inputs() && !self.shared.is_delegated.swap(true, Ordering::AcqRel) {
             let driver = self.clone();
-            self.get_runtime().control().spawn(async move { driver.flush() });
+            self.get_runtime().control().spawn(async move {
+                driver.shared.is_delegated.swap(false, Ordering::AcqRel);
+                driver.flush();
+            });
         }
     }
 
@@ -287,7 +300,7 @@ impl Driver {
 
 impl EventSink for Driver {
     fn queue(&self, event: Event) {
-        self.shared.inputs.lock().push(Input::Event { generation: self.generation, event });
+        self.queue_input(Input::Event { generation: self.generation, event });
     }
 
     fn flush(&self) {

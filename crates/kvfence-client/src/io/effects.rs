@@ -3,6 +3,7 @@
 use std::sync::{Arc, Condvar, Once};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use kvfence_core::ring::{MemberState, Ring};
 use kvfence_host_cache::{CacheKey, HostCache};
 use kvfence_net::ClientSecurity;
@@ -20,9 +21,9 @@ use super::progress_file::ProgressFile;
 use crate::admin::request_ring;
 use crate::config::ClientConfig;
 use crate::metrics::Metrics;
-use crate::outcome::{Outcome, Reason};
+use crate::outcome::Reason;
 use crate::runtime::Runtime;
-use crate::state::{Action, ConnectionId, Notice, ProgressReport, Settings};
+use crate::state::{Action, ConnectionId, LazyOutcome, Notice, Owners, ProgressReport, Settings};
 use crate::sync::Mutex;
 
 /// All clients of a host hear of a removal together, and each then scans the host cache. A random delay spreads that.
@@ -66,6 +67,8 @@ pub(super) struct Resources {
     pub(super) metrics: Metrics,
     pub(super) deadlines: Deadlines,
     pub(super) timer_changed: Notify,
+    /// For fallback outcomes.
+    pub(super) owners: ArcSwap<Owners>,
     published: Mutex<Published>,
     ring_changed: Condvar,
     progress_file: ProgressFile,
@@ -94,6 +97,7 @@ impl Resources {
             cache,
             deadlines: Deadlines::default(),
             timer_changed: Notify::new(),
+            owners: ArcSwap::default(),
             published: Mutex::default(),
             ring_changed: Condvar::new(),
             progress_file: ProgressFile::new(),
@@ -139,9 +143,13 @@ impl Resources {
     }
 
     /// Records `outcome`, unless the call already has one.
-    pub(super) fn set_outcome(&self, context: &CallContext, outcome: Outcome) {
+    pub(super) fn set_outcome(&self, context: &CallContext, outcome: LazyOutcome) {
         if context.outcome.set(Arc::new(outcome)).is_ok() {
-            self.metrics.count_call(context.operation, context.outcome.wait(), context.started_at.elapsed());
+            self.metrics.count_call(
+                context.outcome.wait(),
+                context.started_at.elapsed(),
+                self.runtime.maintenance(),
+            );
         }
     }
 

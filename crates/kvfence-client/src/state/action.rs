@@ -15,7 +15,8 @@ use kvfence_core::time::Timestamp;
 use super::balance::CacheRule;
 use super::link_peers::ProgressReport;
 use crate::config::LookupMode;
-use crate::outcome::{Operation, Outcome, Reason};
+use crate::outcome::{Operation, Reason};
+use crate::state::LazyOutcome;
 
 /// The interval of [`Action::Watch`].
 pub const TICK: Duration = Duration::from_millis(10);
@@ -186,7 +187,7 @@ pub enum Action {
     /// Asks a seed for its ring on a connection of its own. Answered by `handle_seed_answer`.
     FetchRing { attempt_id: u64, seed_index: usize, timeout: Duration },
     /// Revokes the access to the call's memory, and returns `outcome` to the caller.
-    Finish { call: CallId, outcome: Outcome },
+    Finish { call: CallId, outcome: LazyOutcome },
     /// Logs and counts an event.
     Notify(Notice),
 }

@@ -15,12 +15,12 @@ use super::results::BlockResults;
 use super::ring::View;
 use super::runs::Runs;
 use super::window::{Demand, NodeRoom, Transfer, Window};
-use crate::outcome::{BlockSource, Outcome, Reason, Status};
+use crate::outcome::{BlockSource, Reason, Status};
 
 /// A request is repeated at most this often after its connection or its node was lost.
 pub(super) const MAX_RETRY_COUNT: u8 = 3;
 /// A call works on at most this many blocks beyond its settled ones, and one event settles about as many at most.
-pub(crate) const HORIZON_BLOCKS: usize = 4096;
+pub(super) const HORIZON_BLOCKS: usize = 4096;
 
 /// How many runs a call asks about at once. Unless it is parallel, it also asks a run's candidates one at a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,11 +142,6 @@ impl Blocks {
         run.start.saturating_sub(self.first_position)..run.end - self.first_position
     }
 
-    /// Returns the number of runs within the horizon of a call that has just started.
-    pub(super) fn count_first_runs(&self) -> usize {
-        self.runs.count_started(self.first_position + HORIZON_BLOCKS)
-    }
-
     pub(super) fn find_run(&self, index: usize) -> usize {
         self.runs.count_ended(self.get_position(index))
     }
@@ -196,19 +191,6 @@ impl Blocks {
             self.results.add_member(node, view.get_member(node).clone());
             view.get_member(node).epoch
         });
-    }
-
-    /// Gives the blocks within the first horizon that have no node the owner of their run.
-    pub(super) fn assign_owners(&mut self, view: &View) {
-        for run_index in 0..self.count_first_runs() {
-            let run = self.get_run(run_index);
-            if run.clone().any(|index| self.results.get(index).node.is_none())
-                && let Some(owner) = view.find_owner(&self.get_run_keys(run.start)[0])
-            {
-                self.add_member(owner, view);
-                run.for_each(|index| self.results.update(index, |block| _ = block.node.get_or_insert(owner)));
-            }
-        }
     }
 
     pub(super) fn set_source(&mut self, index: usize, source: BlockSource) {
@@ -299,7 +281,7 @@ impl Blocks {
     /// Settles block `index`. A settled block never changes.
     pub(super) fn record_result(&mut self, index: usize, status: Status, reason: Reason) {
         if self.results.get(index).result.is_none() {
-            self.results.update(index, |block| block.result = Some((status, reason)));
+            self.results.settle(index, status, reason);
             self.set_located(index, true);
             self.release_block(index);
             self.skipped_count = if reason == Reason::Ok { 0 } else { self.skipped_count + 1 };
@@ -437,10 +419,5 @@ impl Blocks {
 
     pub(super) fn is_complete(&mut self) -> bool {
         self.count_settled_blocks() >= self.needed_count
-    }
-
-    /// Returns the outcome in which each unsettled block has `reason`, and the status that `get_status` gives its index.
-    pub(super) fn create_outcome(&self, reason: Reason, get_status: impl Fn(usize) -> Status) -> Outcome {
-        self.results.create_outcome(reason, get_status)
     }
 }

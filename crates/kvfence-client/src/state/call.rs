@@ -6,11 +6,12 @@ use super::action::{CallId, CallRequest};
 use super::answers::Decision;
 use super::blocks::{Blocks, Concurrency, HORIZON_BLOCKS};
 use super::context::{Context, Failure};
+use super::lazy_outcome::LazyOutcome;
 use super::pool::AwaitedBlocks;
 use super::restore::Restore;
 use super::results::BlockResults;
 use super::store::Store;
-use crate::outcome::{Operation, Outcome, Reason};
+use crate::outcome::{Operation, Reason};
 
 pub(super) enum Call {
     /// A restore or a lookup.
@@ -89,7 +90,7 @@ impl Call {
     }
 
     /// Cancels what the call has begun, and returns the outcome in which its unsettled blocks have `reason`.
-    pub(super) fn finish(mut self, reason: Reason, context: &mut Context) -> Outcome {
+    pub(super) fn finish(self, reason: Reason, context: &mut Context) -> LazyOutcome {
         let (id, now) = (self.blocks().call(), context.now);
         context.remove_upload_waiters(id);
         if let Some(window) = context.find_window(self.blocks().request().operation) {
@@ -98,7 +99,6 @@ impl Call {
         for waiters in [&mut context.ring_waiters, &mut context.stall_waiters] {
             waiters.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
         }
-        self.blocks_mut().assign_owners(&context.view);
         match self {
             Self::Restore(restore) => restore.finish(reason, context),
             Self::Store(store) => store.finish(reason, context),

@@ -30,6 +30,7 @@ use super::pool::{AwaitedBlocks, Pending};
 use super::reports::{CallerReport, Reports};
 use super::restore::Restore;
 use super::results::BlockResults;
+use super::ring::Owners;
 use super::store::{Store, find_upload_room};
 use super::timers::Timer;
 use crate::outcome::{Reason, Status};
@@ -55,6 +56,8 @@ pub struct State {
     changed_calls: BTreeSet<CallId>,
     /// The calls that continue at the next timeout, so that their decisions do not outlast a deadline.
     deferred_calls: BTreeSet<CallId>,
+    /// Whether [`Self::end_call`] has run since the last event.
+    has_deferred_decisions: bool,
     /// Until then, each call asks about one run at a time.
     serial_until: Timestamp,
     /// Whether [`Timer::Progress`] or the answer to its action is due.
@@ -77,6 +80,7 @@ impl State {
             last_call_id: 0,
             changed_calls: BTreeSet::new(),
             deferred_calls: BTreeSet::new(),
+            has_deferred_decisions: false,
             serial_until: Timestamp::ZERO,
             is_exchanging: false,
         }
@@ -89,13 +93,18 @@ impl State {
 
     /// Returns when `handle_timeout` is due.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let resumes_at = (!self.deferred_calls.is_empty()).then_some(self.context.now);
+        let resumes_at =
+            (self.has_deferred_decisions || !self.deferred_calls.is_empty()).then_some(self.context.now);
         resumes_at.or(self.context.timers.poll_timeout()).filter(|_| !self.is_closed)
     }
 
     /// Returns the current ring, which is empty until a seed has answered.
     pub fn get_ring(&self) -> &Arc<Ring> {
         self.context.view.ring()
+    }
+
+    pub(crate) fn get_owners(&self) -> &Arc<Owners> {
+        self.context.view.owners()
     }
 
     /// Returns the status of block `index` of a running call, and its node's epoch, once the block is settled.
@@ -151,6 +160,13 @@ impl State {
     /// Ends a call if it is running, and gives its unsettled blocks `reason`.
     pub fn handle_call_end(&mut self, now: Timestamp, id: CallId, reason: Reason) {
         self.process_event(now, |state| state.finish_call(id, reason));
+    }
+
+    /// Like [`Self::handle_call_end`], for a thread that must meet a deadline: leaves the decisions of other calls and
+    /// the due timers to the next event, for which [`Self::poll_timeout`] asks.
+    pub(crate) fn end_call(&mut self, now: Timestamp, id: CallId, reason: Reason) {
+        (self.context.now, self.has_deferred_decisions) = (now, true);
+        self.finish_call(id, reason);
     }
 
     /// Adds what the caller knows to the next reports.
@@ -234,7 +250,7 @@ impl State {
 
     /// Runs `handle`, and then every decision that it or the time has made possible.
     fn process_event<T>(&mut self, now: Timestamp, handle: impl FnOnce(&mut Self) -> T) -> T {
-        self.context.now = now;
+        (self.context.now, self.has_deferred_decisions) = (now, false);
         let result = handle(self);
         while !self.is_closed {
             if let Some(event) = self.context.discovery.poll_event() {

@@ -26,6 +26,7 @@ mod blocks;
 mod call;
 mod context;
 mod health;
+mod lazy_outcome;
 mod link_peers;
 mod link_rate;
 mod machine;
@@ -45,10 +46,11 @@ pub use action::{
     Action, CallId, CallRequest, ConnectionId, Notice, ReportSettings, RingOffer, Settings, TICK,
 };
 pub use balance::CacheRule;
-pub(crate) use blocks::HORIZON_BLOCKS;
+pub use lazy_outcome::LazyOutcome;
 pub use link_peers::{Progress, ProgressReport};
 pub use machine::State;
 pub use pool::Targets;
 pub use reports::CallerReport;
 pub(crate) use results::BlockResults;
 pub(crate) use retry_delay::compute_retry_delay;
+pub(crate) use ring::Owners;

@@ -10,7 +10,8 @@ use kvfence_core::report::{Counts, IdentityDescription, IdentityId, Report, Repo
 use kvfence_core::time::Timestamp;
 
 use super::action::{CallRequest, ReportSettings};
-use crate::outcome::{Operation, Outcome};
+use crate::outcome::Operation;
+use crate::state::LazyOutcome;
 
 /// The least time between two rounds of reports.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -58,7 +59,7 @@ impl Reports {
     pub(super) fn add_call(
         &mut self,
         request: &CallRequest,
-        outcome: &Outcome,
+        outcome: &LazyOutcome,
         settings: &ReportSettings,
         now: Timestamp,
     ) {

@@ -30,14 +30,6 @@ impl Runs {
         }
     }
 
-    /// Returns the number of runs that begin before `position`.
-    pub(super) fn count_started(&self, position: usize) -> usize {
-        match self {
-            Self::Listed(runs) => runs.partition_point(|run| run.start < position),
-            Self::Single(_) => self.count_ended(position),
-        }
-    }
-
     /// Returns the number of runs that lie wholly before `position`.
     pub(super) fn count_ended(&self, position: usize) -> usize {
         match self {

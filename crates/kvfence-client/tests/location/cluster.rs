@@ -311,7 +311,7 @@ impl Cluster {
                 Some(Action::Send { connection, request_id, request }) => {
                     self.send_request(connection, request_id, request)
                 }
-                Some(Action::Finish { outcome, .. }) => self.outcome = Some(outcome),
+                Some(Action::Finish { outcome, .. }) => self.outcome = Some(outcome.to_outcome()),
                 Some(_) => {}
             }
         }

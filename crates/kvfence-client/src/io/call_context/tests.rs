@@ -5,7 +5,7 @@ use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{
     Commit, CommitId, CommitOutcome, Reply, Request, ReservationId, ReserveOutcome, Response,
 };
-use kvfence_core::ring::{Generation, Member, MemberState};
+use kvfence_core::ring::{Generation, Member, MemberState, Ring};
 use kvfence_core::write_admission::LastPurge;
 
 use super::*;
@@ -109,7 +109,7 @@ fn fallback_outcome_keeps_the_settled_blocks_and_names_each_node() {
                 _ => {}
             }
         }
-        let outcome = context.create_fallback_outcome(Reason::Deadline, &ring);
+        let outcome = context.create_fallback_outcome(Reason::Deadline, state.get_owners().clone());
         assert!(outcome.blocks.iter().any(|block| block.status == settled_status), "{outcome:?}");
         for block in &outcome.blocks {
             let is_answered = block.member.as_ref().unwrap().epoch == epoch;
@@ -122,7 +122,8 @@ fn fallback_outcome_keeps_the_settled_blocks_and_names_each_node() {
 fn fallback_outcome_of_a_call_that_never_started_names_the_owners_if_there_is_a_ring() {
     let (context, _) = create_call(Operation::Store);
     for (ring, has_members) in [(create_ring(), true), (Arc::default(), false)] {
-        let outcome = context.create_fallback_outcome(Reason::Deadline, &ring);
+        let owners = Owners::new(&ring, ring.members.iter().cloned().map(Arc::new).collect());
+        let outcome = context.create_fallback_outcome(Reason::Deadline, owners.into());
         assert!(outcome.blocks.iter().all(|block| block.member.is_some() == has_members));
     }
 }

@@ -6,6 +6,7 @@ use std::sync::mpsc;
 use super::*;
 use crate::io::events::create_event;
 use crate::outcome::Status;
+use crate::state::LazyOutcome;
 
 const TIMEOUT: Duration = Duration::from_millis(100);
 const TOLERANCE: Duration = Duration::from_millis(50);
@@ -61,7 +62,7 @@ impl Drop for Fixture {
     }
 }
 
-fn list_results(outcome: &Outcome) -> Vec<(Status, Reason)> {
+fn list_results(outcome: &LazyOutcome) -> Vec<(Status, Reason)> {
     outcome.blocks.iter().map(|block| (block.status, block.reason)).collect()
 }
 
@@ -89,6 +90,20 @@ fn blocked_event_of_another_call_delays_no_deadline() {
     let (_unblock, blocked) = mpsc::channel::<()>();
     fixture.driver.queue(create_event(move |_, _| _ = blocked.recv_timeout(LONG_TIMEOUT)));
     fixture.assert_call_meets_deadline(Operation::Lookup);
+}
+
+#[test]
+fn calls_end_in_time_and_are_counted_while_a_reader_holds_the_metrics() {
+    let fixture = Fixture::new();
+    let metrics = fixture.driver.get_metrics();
+    let totals = metrics.lock_totals();
+    fixture.assert_call_meets_deadline(Operation::Restore);
+    drop(totals);
+    let mut registry = Default::default();
+    prometheus_client::registry::Registry::register_collector(&mut registry, Box::new(metrics.clone()));
+    let series = crate::metrics::list_series(&registry);
+    let name = r#"kvfence_client_blocks_total{operation="restore",status="skipped",reason="behind_hole"}"#;
+    assert_eq!(series.get(name), Some(&1), "{series:?}");
 }
 
 #[test]

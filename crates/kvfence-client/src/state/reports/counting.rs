@@ -7,7 +7,8 @@ use kvfence_core::report::{Cause, Count, Counts, Total, is_later_shard};
 use kvfence_core::time::Timestamp;
 
 use crate::config::LookupMode;
-use crate::outcome::{BlockSource, Operation, Outcome, Reason};
+use crate::outcome::{Operation, Reason};
+use crate::state::LazyOutcome;
 use crate::state::action::CallRequest;
 
 /// The most blocks of a store whose reasons are read.
@@ -39,8 +40,8 @@ fn find_cause(reason: Reason) -> Option<Cause> {
     })
 }
 
-fn find_end_cause(outcome: &Outcome) -> Option<Cause> {
-    find_cause(outcome.blocks.get(outcome.prefix_blocks)?.reason)
+fn find_end_cause(outcome: &LazyOutcome) -> Option<Cause> {
+    find_cause(outcome.find_result(outcome.prefix_blocks)?.1)
 }
 
 /// Saturates at about 12 days, so that no sum of a report overflows.
@@ -48,7 +49,7 @@ pub(super) fn to_microseconds(duration: Duration) -> u64 {
     duration.as_micros().min(1 << 40) as u64
 }
 
-pub(super) fn is_counted(request: &CallRequest, outcome: &Outcome) -> bool {
+pub(super) fn is_counted(request: &CallRequest, outcome: &LazyOutcome) -> bool {
     !request.keys.is_empty()
         && match request.lookup_mode {
             LookupMode::Reported => true,
@@ -58,17 +59,23 @@ pub(super) fn is_counted(request: &CallRequest, outcome: &Outcome) -> bool {
 }
 
 /// Adds a call for which [`is_counted`] holds.
-pub(super) fn count_call(counts: &mut Counts<u64>, request: &CallRequest, outcome: &Outcome, now: Timestamp) {
-    let (block_count, hit_count) = (outcome.blocks.len() as u64, outcome.prefix_blocks as u64);
+pub(super) fn count_call(
+    counts: &mut Counts<u64>,
+    request: &CallRequest,
+    outcome: &LazyOutcome,
+    now: Timestamp,
+) {
+    let (block_count, hit_count) = (outcome.block_count() as u64, outcome.prefix_blocks as u64);
     let (end_cause, missed_count) = (find_end_cause(outcome), block_count - hit_count);
     match request.operation {
         Operation::Store => {
             counts[Total::StoreBlocks] += block_count;
             // The call's deadline leaves no time to visit a million blocks, so each visited one stands for a step.
             let step = (missed_count as usize).div_ceil(MAX_VISITED_BLOCKS).max(1);
-            for blocks in outcome.blocks[outcome.prefix_blocks..].chunks(step) {
-                find_cause(blocks[0].reason)
-                    .inspect(|&cause| counts[Count::Unstored(cause)] += blocks.len() as u64);
+            for index in (outcome.prefix_blocks..outcome.block_count()).step_by(step) {
+                if let Some(cause) = outcome.find_result(index).and_then(|result| find_cause(result.1)) {
+                    counts[Count::Unstored(cause)] += step.min(outcome.block_count() - index) as u64;
+                }
             }
             return;
         }
@@ -82,9 +89,7 @@ pub(super) fn count_call(counts: &mut Counts<u64>, request: &CallRequest, outcom
             counts[Total::LookupHits] += hit_count;
         }
         Operation::Restore => {
-            let prefix = &outcome.blocks[..outcome.prefix_blocks];
-            let cached_count =
-                prefix.iter().filter(|block| block.source == Some(BlockSource::HostCache)).count() as u64;
+            let cached_count = outcome.cached_count() as u64;
             counts[Total::RestoreBlocks] += block_count;
             counts[Total::RestoreHits] += hit_count;
             counts[Total::HostCacheHits] += cached_count;
@@ -130,7 +135,7 @@ fn count_not_found(counts: &mut Counts<u64>, block_count: u64, end: Option<(usiz
 }
 
 /// Each shard of an engine restores the same tokens, so only the first one counts them.
-pub(super) fn count_served_tokens(identity: &Identity, outcome: &Outcome) -> u64 {
+pub(super) fn count_served_tokens(identity: &Identity, outcome: &LazyOutcome) -> u64 {
     let is_later = identity.extras().iter().any(|(name, value)| is_later_shard(name, value));
     if is_later { 0 } else { (outcome.prefix_blocks * identity.block_tokens()) as u64 }
 }

@@ -28,7 +28,8 @@ use super::answers::{Decision, check_answer};
 use super::blocks::Blocks;
 use super::context::{Context, Failure, Recovery, Responder};
 use super::pool::{Answer, AwaitedBlocks, Get, Pending, RequestKind};
-use crate::outcome::{BlockSource, Operation, Outcome, Reason};
+use crate::outcome::{BlockSource, Operation, Reason};
+use crate::state::LazyOutcome;
 
 pub(super) struct Restore {
     blocks: ReadBlocks,
@@ -61,14 +62,15 @@ impl Restore {
         self.blocks.results().set_located_count(located_count);
     }
 
-    pub(super) fn finish(mut self, reason: Reason, context: &mut Context) -> Outcome {
+    pub(super) fn finish(mut self, reason: Reason, context: &mut Context) -> LazyOutcome {
         self.fetcher.cancel_gets(
             matches!(reason, Reason::Deadline | Reason::Cancelled),
             &self.blocks,
             context,
         );
         self.locator.assign_silent_nodes(&mut self.blocks, context);
-        self.blocks.create_outcome(reason, |_| reason.to_read_status())
+        let (results, owners) = (self.blocks.results().clone(), context.view.owners().clone());
+        LazyOutcome::new(results, owners, reason, move |_| reason.to_read_status())
     }
 
     /// Sends the locator's next requests for each changed run, with `is_serial` to one candidate at a time.

@@ -6,4 +6,5 @@ mod view;
 
 pub(super) use discovery::{Discovery, DiscoveryEvent};
 pub(super) use history::RingHistory;
+pub(crate) use view::Owners;
 pub(super) use view::{View, ViewId};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::location::{Placement, list_block_candidates, list_targets};
 use kvfence_core::rendezvous::Ranking;
-use kvfence_core::ring::{Epoch, Member, MemberState, Ring, RingVersion};
+use kvfence_core::ring::{Epoch, Member, MemberState, Ring, RingVersion, RunLayout};
 
 use crate::state::action::NodeId;
 
@@ -21,11 +21,31 @@ pub(in crate::state) struct RingChange {
     pub(in crate::state) removed_nodes: Vec<NodeId>,
 }
 
+/// The order of a ring's members. An outcome keeps it, to name the owners of the blocks that its call did not reach.
+#[derive(Default)]
+pub(crate) struct Owners {
+    pub(in crate::state) run_layout: RunLayout,
+    ranking: Ranking,
+    /// In the order of `Ring::members`.
+    members: Vec<Arc<Member>>,
+}
+
+impl Owners {
+    pub(crate) fn new(ring: &Ring, members: Vec<Arc<Member>>) -> Self {
+        Self { run_layout: ring.run_layout, ranking: Ranking::new(ring), members }
+    }
+
+    /// See [`View::find_owner`].
+    pub(in crate::state) fn find_owner(&self, key: &BlockKey) -> Option<&Arc<Member>> {
+        self.ranking.find_owner(key.to_short_hash()).map(|index| &self.members[index])
+    }
+}
+
 #[derive(Default)]
 pub(in crate::state) struct View {
     id: ViewId,
     ring: Arc<Ring>,
-    ranking: Ranking,
+    owners: Arc<Owners>,
     /// In the order of `Ring::members`.
     nodes: Vec<NodeId>,
     members: BTreeMap<NodeId, Arc<Member>>,
@@ -39,6 +59,10 @@ impl View {
 
     pub(in crate::state) fn ring(&self) -> &Arc<Ring> {
         &self.ring
+    }
+
+    pub(in crate::state) fn owners(&self) -> &Arc<Owners> {
+        &self.owners
     }
 
     pub(in crate::state) fn nodes(&self) -> &[NodeId] {
@@ -65,7 +89,8 @@ impl View {
             self.nodes.push(node);
         }
         change.removed_nodes.extend(old_members.into_keys());
-        (self.id, self.ranking) = (ViewId(self.id.0 + 1), Ranking::new(&self.ring));
+        let members = self.nodes.iter().map(|node| self.members[node].clone()).collect();
+        (self.id, self.owners) = (ViewId(self.id.0 + 1), Arc::new(Owners::new(&self.ring, members)));
         change
     }
 
@@ -95,16 +120,19 @@ impl View {
 
     /// Returns the first member for `key` in any state, or `None` for an empty ring.
     pub(in crate::state) fn find_owner(&self, key: &BlockKey) -> Option<NodeId> {
-        self.ranking.find_owner(key.to_short_hash()).map(|index| self.nodes[index])
+        self.owners.ranking.find_owner(key.to_short_hash()).map(|index| self.nodes[index])
     }
 
     /// See [`list_targets`].
     pub(in crate::state) fn list_targets(&self, placement: Placement) -> Vec<NodeId> {
-        list_targets(&self.ranking, placement).into_iter().map(|index| self.nodes[index]).collect()
+        list_targets(&self.owners.ranking, placement).into_iter().map(|index| self.nodes[index]).collect()
     }
 
     /// See [`list_block_candidates`].
     pub(in crate::state) fn list_candidates(&self, run_keys: &[BlockKey]) -> Vec<NodeId> {
-        list_block_candidates(&self.ranking, run_keys).into_iter().map(|index| self.nodes[index]).collect()
+        list_block_candidates(&self.owners.ranking, run_keys)
+            .into_iter()
+            .map(|index| self.nodes[index])
+            .collect()
     }
 }

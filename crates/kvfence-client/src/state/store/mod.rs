@@ -24,7 +24,8 @@ use super::blocks::Blocks;
 use super::context::{Context, Failure, Recovery, Responder};
 use super::pool::{Answer, AwaitedBlocks, Pending, RequestKind, Reserve, Upload};
 use super::timers::Timer;
-use crate::outcome::{Outcome, Reason};
+use crate::outcome::Reason;
+use crate::state::LazyOutcome;
 
 /// The fields of a `Reply::Reserved`.
 pub(super) struct Reserved {
@@ -112,14 +113,14 @@ impl Store {
         self.ages.remove_settled_runs(&mut self.blocks);
     }
 
-    pub(super) fn finish(self, reason: Reason, context: &mut Context) -> Outcome {
+    pub(super) fn finish(self, reason: Reason, context: &mut Context) -> LazyOutcome {
         let id = self.blocks.call();
         context.timers.set_time(Timer::Ages(id), None);
         context.timers.set_time(Timer::Reserve(id), None);
         self.sent_blocks
             .into_values()
             .for_each(|block| context.pool.abort_upload(block.connection, block.reservation));
-        self.blocks.into_outcome(reason)
+        self.blocks.into_outcome(reason, &context.view)
     }
 
     /// See [`Reserver::reserve_run`].

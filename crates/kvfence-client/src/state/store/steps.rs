@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
-use crate::outcome::{Outcome, Reason, Status};
+use crate::outcome::{Reason, Status};
+use crate::state::LazyOutcome;
 use crate::state::action::NodeId;
 use crate::state::answers::Decision;
 use crate::state::blocks::Blocks;
+use crate::state::ring::View;
 use crate::state::window::{NodeRoom, Window};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,14 +105,9 @@ impl WriteBlocks {
 
     /// Settles block `index`, which got no acceptable answer.
     pub(super) fn fail(&mut self, index: usize, reason: Reason) {
-        self.blocks.record_result(index, self.get_failure_status(index, reason), reason);
+        let status = get_failure_status(self.steps[index], self.lost_commits.contains_key(&index), reason);
+        self.blocks.record_result(index, status, reason);
         self.steps[index] = WriteStep::Settled;
-    }
-
-    fn get_failure_status(&self, index: usize, reason: Reason) -> Status {
-        let may_be_committed =
-            self.steps[index] == WriteStep::CommitSent || self.lost_commits.contains_key(&index);
-        if may_be_committed { Status::Unknown } else { reason.to_store_status() }
     }
 
     pub(super) fn apply_decision(&mut self, index: usize, decision: Decision) {
@@ -123,7 +120,15 @@ impl WriteBlocks {
     }
 
     /// Returns the outcome in which the unsettled blocks have failed with `reason`.
-    pub(super) fn into_outcome(self, reason: Reason) -> Outcome {
-        self.create_outcome(reason, |index| self.get_failure_status(index, reason))
+    pub(super) fn into_outcome(self, reason: Reason, view: &View) -> LazyOutcome {
+        let Self { blocks, steps, lost_commits } = self;
+        LazyOutcome::new(blocks.results().clone(), view.owners().clone(), reason, move |index| {
+            get_failure_status(steps[index], lost_commits.contains_key(&index), reason)
+        })
     }
+}
+
+fn get_failure_status(step: WriteStep, has_lost_commit: bool, reason: Reason) -> Status {
+    let may_be_committed = step == WriteStep::CommitSent || has_lost_commit;
+    if may_be_committed { Status::Unknown } else { reason.to_store_status() }
 }
