@@ -154,6 +154,12 @@ pub fn find_bounds(steps: &[Step]) -> (Option<&Step>, Option<&Step>) {
     )
 }
 
+/// Returns the steps that failed although the same or a higher load passed, so that the load was not their cause.
+pub fn find_disturbed_steps(steps: &[Step]) -> impl Iterator<Item = &Step> {
+    let highest_load = find_bounds(steps).0.map_or(0.0, |step| step.load);
+    steps.iter().filter(move |step| !step.failures.is_empty() && step.load <= highest_load)
+}
+
 /// Returns the next load of the search, or `None` at its end.
 pub fn choose_next_load(steps: &[Step]) -> Option<f64> {
     // A system usually fails just before its busiest link or the machine is full.
@@ -165,7 +171,12 @@ pub fn choose_next_load(steps: &[Step]) -> Option<f64> {
         (None, None) => 1.0,
         (None, Some(upper)) => upper.load / 2.0,
         (Some(lower), None) => estimate_limit(lower).max(lower.load * min_factor),
-        (Some(lower), Some(upper)) if upper.load / lower.load <= SEARCH_RESOLUTION + 1e-6 => return None,
+        (Some(lower), Some(upper)) if upper.load / lower.load <= SEARCH_RESOLUTION + 1e-6 => {
+            // The upper bound may be from a stall of the machine, so the last step must fail too. Repeating the same
+            // load would raise the result to the better of two attempts.
+            steps.last().filter(|step| step.failures.is_empty())?;
+            upper.load * SEARCH_RESOLUTION
+        }
         (Some(lower), Some(upper)) => {
             let middle = (lower.load * upper.load).sqrt();
             let is_near_limit = upper.figures.restore_ms.p99 < 2.0 * MAX_P99_MS && upper.failures == ["p99"];
@@ -192,18 +203,34 @@ mod tests {
         Step { load, figures, utilization, ..Step::default() }.apply_criteria()
     }
 
+    /// Returns the steps of a search that must find `limit`. Those at `stalled_indexes` fail at any load.
+    fn run_search(limit: f64, full_load: f64, stalled_indexes: &[usize]) -> Vec<Step> {
+        let mut steps = Vec::new();
+        while let Some(load) = choose_next_load(&steps) {
+            let factor = if stalled_indexes.contains(&steps.len()) { 4.0 } else { (load / limit).powi(4) };
+            steps.push(create_step(load, MAX_P99_MS * factor, load / full_load));
+        }
+        let highest_load = find_bounds(&steps).0.unwrap().load;
+        assert!(
+            (limit / SEARCH_RESOLUTION - 1e-3..limit).contains(&highest_load),
+            "{highest_load} of {limit}"
+        );
+        steps
+    }
+
     #[test]
     fn the_search_ends_within_its_resolution_wherever_the_links_fill() {
         for (limit, full_load) in [(0.3, 0.35), (2.0, 2.1), (2.0, 9.0), (7.0, 3.0), (18.0, 20.0)] {
-            let mut steps = Vec::new();
-            while let Some(load) = choose_next_load(&steps) {
-                steps.push(create_step(load, MAX_P99_MS * (load / limit).powi(4), load / full_load));
-            }
-            let highest_load = find_bounds(&steps).0.unwrap().load;
-            assert!(
-                (limit / SEARCH_RESOLUTION - 1e-3..limit).contains(&highest_load),
-                "{highest_load} of {limit}"
-            );
+            assert_eq!(find_disturbed_steps(&run_search(limit, full_load, &[])).count(), 0);
+        }
+    }
+
+    #[test]
+    fn the_search_continues_above_stalled_steps_and_reports_them() {
+        for stalled_indexes in [&[0][..], &[0, 1], &[0, 3]] {
+            let steps = run_search(4.0, 9.0, stalled_indexes);
+            let expected = stalled_indexes.iter().map(|&index| steps[index].load);
+            assert!(find_disturbed_steps(&steps).map(|step| step.load).eq(expected), "{stalled_indexes:?}");
         }
     }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::options::{LinksOptions, System};
 use super::run::RunResult;
-use super::step::{Step, find_bounds};
+use super::step::{Step, find_bounds, find_disturbed_steps};
 use super::timeline::FaultEffect;
 use super::workload::Workload;
 
@@ -29,6 +29,14 @@ struct FixedLoad {
     is_machine_limited: bool,
 }
 
+/// A step that failed although the same or a higher load passed in its run.
+#[derive(Serialize)]
+struct DisturbedStep<'a> {
+    seed: u64,
+    load: f64,
+    failures: &'a [&'static str],
+}
+
 /// The medians of one workload and system.
 #[derive(Serialize)]
 pub struct Summary<'a> {
@@ -40,6 +48,7 @@ pub struct Summary<'a> {
     roofline: Option<f64>,
     /// Whether the machine limited the step at or above the highest load of any run.
     is_machine_limited: bool,
+    disturbed_steps: Vec<DisturbedStep<'a>>,
     fixed_loads: Vec<FixedLoad>,
     #[serde(skip)]
     pub runs: Vec<&'a RunResult>,
@@ -73,6 +82,13 @@ pub fn summarize_runs<'a>(options: &LinksOptions, results: &'a [RunResult]) -> V
         let ratios =
             list_pairs().filter_map(|(run, reference)| Some(run.highest_load? / reference.highest_load?));
         let mut bounds = runs.iter().flat_map(|run| <[_; 2]>::from(find_bounds(&run.steps))).flatten();
+        let disturbed_steps = runs.iter().flat_map(|&RunResult { seed, steps, .. }| {
+            find_disturbed_steps(steps).map(|step| DisturbedStep {
+                seed: *seed,
+                load: step.load,
+                failures: &step.failures,
+            })
+        });
         Summary {
             workload,
             system,
@@ -80,6 +96,7 @@ pub fn summarize_runs<'a>(options: &LinksOptions, results: &'a [RunResult]) -> V
             highest_load_ratio: compute_median(ratios.filter(|ratio| ratio.is_finite())),
             roofline: compute_median(runs.iter().flat_map(|run| &run.steps).map(|step| step.roofline)),
             is_machine_limited: bounds.any(|step| step.is_machine_limited),
+            disturbed_steps: disturbed_steps.collect(),
             fixed_loads: fixed_loads.collect(),
             is_reference: system == options.systems[0],
             runs,
@@ -165,6 +182,9 @@ impl Summary<'_> {
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut parts = Vec::from_iter(self.highest_load.map(|load| self.format_highest_load(load)));
+        parts.extend(self.disturbed_steps.iter().map(|DisturbedStep { seed, load, failures }| {
+            format!("DISTURBED: seed {seed} failed {} at {load:.2}x", failures.join("+"))
+        }));
         parts.extend(self.roofline.filter(|_| self.is_reference).map(|load| format!("roofline {load:.2}x")));
         for FixedLoad { load, p50_ms, p99_ms, prefix_hit_rate, p99_ratio, is_machine_limited } in
             &self.fixed_loads
