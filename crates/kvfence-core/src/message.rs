@@ -29,6 +29,10 @@ use crate::write_admission::LastPurge;
 pub const POPULARITY_PER_USE: u32 = 256;
 /// [`Commit::popularity`] halves in this time.
 pub const POPULARITY_HALF_LIFE: Duration = Duration::from_secs(30);
+/// A probe's reply announces a wait above its timeout divided by this only if the node is overloaded. A restore waits no
+/// longer for an overloaded node.
+pub const OVERLOAD_WAIT_DIVISOR: u32 = 4;
+
 /// The time between two [`Reply::Waiting`] frames.
 pub const WAITING_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer announced wait is decoded as this one, so that sums and multiples of waits cannot overflow.
@@ -138,7 +142,7 @@ pub enum Request {
     /// [`Reply::Unread`] for each queued block. They come in order, except that a block on a drive delays no other.
     /// A [`Reply::Rejected`] stands for all blocks not yet answered.
     ///
-    /// The node queues nothing if the first block would wait longer than `max_wait`. The get is a use as for
+    /// An overloaded node queues nothing if the first block would wait longer than `max_wait`. The get is a use as for
     /// [`Purpose::Restore`], unless `is_probed` says that a probe has counted it.
     Get { batch: Batch, max_wait: Duration, is_probed: bool, redirection: Redirection },
     /// Drops the unsent blocks of the get with `request_id`. No answer.
@@ -253,6 +257,9 @@ pub enum Reply {
     Waiting,
     /// Block `index` of a get is not sent, although the node had it on a drive.
     Unread { index: u32, cause: UnreadCause },
+    /// Sent with request id 0 by an overloaded node, after a probe or a get and while a get is queued. It needs the
+    /// capability `OVERLOAD_NOTICES`.
+    Overloaded,
 }
 
 /// The answer to a get, for one block.

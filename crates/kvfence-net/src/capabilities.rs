@@ -9,8 +9,10 @@ pub struct Capabilities(pub u64);
 impl Capabilities {
     /// The sender of a move understands the decisions `Written`, `Unwritten` and `Later`.
     pub const WRITE_RECEIPTS: Self = Self(1);
+    /// The client understands the reply `Overloaded`.
+    pub const OVERLOAD_NOTICES: Self = Self(2);
     /// The features of this build.
-    pub const SUPPORTED: Self = Self::WRITE_RECEIPTS;
+    pub const SUPPORTED: Self = Self(Self::WRITE_RECEIPTS.0 | Self::OVERLOAD_NOTICES.0);
 
     /// Whether the set has each feature of `other`.
     pub fn contains(self, other: Self) -> bool {

@@ -1,11 +1,14 @@
-//! Restores that ask for more than a node's link carries. See `journal/fault-scripts.md`.
+//! Restores that ask for more than a node's link carries. See `journal/overload-gate.md`.
 
 mod support;
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use kvfence_client::{Operation, Reason};
-use kvfence_simulation::{Link, Settings, Workload};
+use kvfence_simulation::{CallRecord, Fault, Link, Settings, Workload};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use support::{Cluster, HOUR, SECOND};
 
 const MIN_GOODPUT: f64 = 0.7;
@@ -61,26 +64,18 @@ fn measure_restores(host_count: usize, load: f64) -> Figures {
 
 /// The controls are the same clients on 12 hosts, and a load that the link can carry.
 #[test]
-#[should_panic(expected = "known issue")]
 fn complete_restores_use_most_of_a_link_that_one_or_two_hosts_overload() {
     let control = measure_restores(12, 3.0);
     assert!(control.goodput >= MIN_GOODPUT && control.overloaded_count > 0, "12 hosts: {control:.2?}");
-    let goodputs = [1, 2].map(|host_count| {
+    for host_count in [1, 2] {
         let [control, figures] = [0.7, 3.0].map(|load| measure_restores(host_count, load));
         assert!(
             control.goodput >= 0.55 && control.overloaded_count + control.deadline_count == 0,
             "{host_count} hosts at a load of 0.7: {control:.2?}"
         );
-        assert!(
-            figures.goodput >= MIN_GOODPUT || (figures.overloaded_count == 0 && figures.deadline_count > 0),
-            "{host_count} hosts have a low goodput for another cause than missing refusals: {figures:.2?}"
-        );
-        figures.goodput
-    });
-    assert!(
-        goodputs.iter().all(|&goodput| goodput >= MIN_GOODPUT),
-        "known issue: the node refuses nothing, and complete restores use {goodputs:.2?} of its link"
-    );
+        println!("{host_count} hosts: {figures:.2?}");
+        assert!(figures.goodput >= MIN_GOODPUT, "{host_count} hosts: {figures:.2?}");
+    }
 }
 
 /// Returns a world with one node whose link carries 125 MB/s, and a group of idle clients that each have their own host.
@@ -111,11 +106,10 @@ fn count_failures_in_bursts(timeout: Duration) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn burst_that_fits_its_timeout_is_not_refused() {
     assert_eq!(count_failures_in_bursts(8 * SECOND), 0);
     let failure_count = count_failures_in_bursts(2 * SECOND);
-    assert!(failure_count == 0, "known issue: {failure_count} restores are refused for their wait alone");
+    assert!(failure_count == 0, "{failure_count} restores are refused for their wait alone");
 }
 
 /// 12 hosts ask for three times the link's rate. Returns the share of the restores that wait for their deadline.
@@ -144,9 +138,44 @@ fn measure_deadline_share(tenant_count: usize) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn overload_from_many_tenants_is_refused_like_that_from_one() {
     let [control, share] = [1, 150].map(measure_deadline_share);
+    println!("{control:.3} and {share:.3} of the restores wait for their deadline");
     assert!(control <= 0.1, "one tenant: {control:.2}");
-    assert!(share <= 0.1, "known issue: {share:.2} of the restores are admitted and then cut");
+    assert!(share <= 0.1, "{share:.2} of the restores are admitted and then cut");
+}
+
+/// Virtual machines: for one in 20 periods of 100 ms, a link has a fraction of its rate. The mean load is 0.35.
+#[test]
+fn short_drops_of_the_links_rates_are_no_overload() {
+    const NODE_COUNT: usize = 12;
+    let (node_link, client_link) = (Link::from_gigabits(1.0), Link::from_gigabits(0.75));
+    let settings = Settings {
+        client_count: 0,
+        clients_per_host: 4,
+        node_link,
+        client_link,
+        memory: ByteSize::mib(400),
+        ..Settings::new(NODE_COUNT)
+    };
+    let world = &mut Cluster::start(1, settings).world;
+    let workload =
+        Workload { prompt_count: 300, block_bytes: 128 << 10, call_interval: 2 * SECOND, ..Workload::PEAK };
+    let group = world.add_clients(CLIENT_COUNT, workload);
+    world.prefill_prompts(group);
+    let mut random = SmallRng::seed_from_u64(1);
+    for _ in 0..200 {
+        for host in world.list_node_hosts() {
+            let factors = if random.random_bool(0.05) { 0.05..0.3 } else { 0.7..1.3 };
+            let bytes_per_second = node_link.bytes_per_second * random.random_range(factors);
+            world.inject_fault(Fault::SetLink(host, Link { bytes_per_second, ..node_link }));
+        }
+        world.run_for(SECOND / 10);
+    }
+    let restores = world.get_records(group).iter().filter(|record| !record.is_store);
+    let is_cut =
+        |record: &&CallRecord| matches!(record.miss_reason, Some(Reason::Overloaded | Reason::Deadline));
+    let (cut_count, restore_count) = (restores.clone().filter(is_cut).count(), restores.count());
+    println!("{cut_count} of {restore_count} restores are cut");
+    assert!(restore_count > 800 && cut_count * 200 <= restore_count, "{cut_count} of {restore_count}");
 }

@@ -64,6 +64,8 @@ pub(super) struct Context {
     pub(super) clocks: NodeClocks,
     pub(super) pool: ConnectionPool,
     pub(super) health: Health,
+    /// When a node last reported an overload: by a notice, a refusal or a long wait in a probe's reply.
+    pub(super) overload_reported_at: Option<Timestamp>,
     pub(super) download_window: Window,
     pub(super) upload_window: Window,
     /// The runs that continue when the ring changes, or its refresh ends.
@@ -91,6 +93,7 @@ impl Context {
             upload_window: Window::default(),
             ring_waiters: BTreeSet::new(),
             stall_waiters: BTreeSet::new(),
+            overload_reported_at: None,
             upload_waiters: BTreeMap::new(),
             actions: VecDeque::new(),
             settings,

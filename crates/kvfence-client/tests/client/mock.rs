@@ -206,6 +206,7 @@ async fn serve_connection(stream: TcpStream, state: &State) -> Result<(), NetErr
                 Reply::RingChanged => return Ok(()),
                 _ => Vec::new(),
             };
+            let request_id = if reply == Reply::Overloaded { 0 } else { request_id };
             let (start, rest) = payload.split_at(payload.len() / 3);
             sender.queue(request_id, &Response { ring_version, reply }, start.len());
             sender.send_payload(&[start]).await?;

@@ -144,6 +144,7 @@ fn block_that_a_busy_node_has_begun_in_time_is_not_cancelled() {
         let mut replies = serve_hits(request);
         if let Some(Reply::Admitted { wait, .. }) = replies.first_mut() {
             *wait = TIMEOUT / 10;
+            replies.insert(0, Reply::Overloaded);
         }
         replies
     });

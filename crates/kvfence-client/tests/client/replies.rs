@@ -214,19 +214,24 @@ fn restore_requests_nothing_from_a_node_that_announces_a_long_wait() {
 }
 
 #[test]
-fn restore_gives_up_on_a_busy_node_that_does_not_start_its_get() {
-    let node = MockNode::start(|request| match request {
-        Request::Get { batch, .. } => {
-            vec![Reply::Admitted {
-                wait: Duration::from_millis(1),
-                admissions: vec![Admission::Queued; batch.keys.len()],
-            }]
-        }
-        request => serve_hits(request),
-    });
-    let outcome =
-        node.connect().restore(&create_keys(1), &mut [0; BLOCK_BYTES], Duration::from_secs(3)).unwrap();
-    assert_eq!(list_results(&outcome), [(Status::Unavailable, Reason::Overloaded)]);
+fn restore_gives_up_on_a_busy_node_that_does_not_start_its_get_only_in_an_overload() {
+    let cases = [
+        (Some(Reply::Overloaded), (Status::Unavailable, Reason::Overloaded)),
+        (None, (Status::Timeout, Reason::Deadline)),
+    ];
+    for (notice, expected_result) in cases {
+        let node = MockNode::start(move |request| match request {
+            Request::Get { batch, .. } => {
+                let admissions = vec![Admission::Queued; batch.keys.len()];
+                let admission = Reply::Admitted { wait: Duration::from_millis(1), admissions };
+                [admission].into_iter().chain(notice.clone()).collect()
+            }
+            request => serve_hits(request),
+        });
+        let outcome =
+            node.connect().restore(&create_keys(1), &mut [0; BLOCK_BYTES], Duration::from_secs(3)).unwrap();
+        assert_eq!(list_results(&outcome), [expected_result]);
+    }
 }
 
 #[test]

@@ -19,7 +19,7 @@ use error::{ConnectionError, HANDSHAKE_TIMEOUT};
 use kvfence_core::credential::Rights;
 use kvfence_core::message::{Rejection, Reply};
 use kvfence_net::clock::read_clock;
-use kvfence_net::{Access, Connection, HandshakeRefusal, NetError, SendQueue};
+use kvfence_net::{Access, Capabilities, Connection, HandshakeRefusal, NetError, SendQueue};
 use parking_lot::Mutex;
 use reader::Reader;
 use shared::SharedState;
@@ -94,6 +94,7 @@ async fn serve_requests(
         max_write_bytes,
         stored_block_bytes: None,
         ring_change_count,
+        has_overload_notices: receiver.capabilities().contains(Capabilities::OVERLOAD_NOTICES),
     };
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let shared = Mutex::new(SharedState::new(NodeSession::new(node.state().clone(), config, waker)));

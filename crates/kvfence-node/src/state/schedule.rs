@@ -15,6 +15,7 @@ mod dispatch;
 mod flow;
 mod link_monitor;
 mod link_queue;
+mod overload;
 mod path;
 mod shares;
 mod state;

@@ -58,6 +58,8 @@ pub struct SessionConfig {
     pub stored_block_bytes: Option<usize>,
     /// [`NodeState::get_ring_change_count`] before the handshake. The session announces later changes.
     pub ring_change_count: u64,
+    /// Whether the connection has the capability `OVERLOAD_NOTICES`.
+    pub has_overload_notices: bool,
 }
 
 /// The reservations and transfers of one connection, and the handling of its requests.
@@ -72,12 +74,22 @@ pub struct NodeSession {
     ring_change_count: u64,
     /// The link's limit at the last call of [`Self::take_link_notice`].
     link_limit: Option<u64>,
+    has_overload_notices: bool,
+    /// Whether [`Self::take_overload_notice`] has a new probe or get to consider, or a get that is still queued.
+    has_unnotified_read: bool,
 }
 
 impl NodeSession {
     /// `waker` is woken when the session may have a new write, a notice or an ended read.
     pub fn new(node: Arc<NodeState>, config: SessionConfig, waker: Waker) -> Self {
-        let SessionConfig { claims, route, max_write_bytes, stored_block_bytes, ring_change_count } = config;
+        let SessionConfig {
+            claims,
+            route,
+            max_write_bytes,
+            stored_block_bytes,
+            ring_change_count,
+            has_overload_notices,
+        } = config;
         let scheduled = node.scheduler().open_connection(route, waker.clone());
         let disk_waits = DiskWaits::new(node.clone(), waker);
         Self {
@@ -88,6 +100,8 @@ impl NodeSession {
             transfers: TransferQueue::new(scheduled, disk_waits, route.segment_bytes, max_write_bytes),
             ring_change_count,
             link_limit: None,
+            has_overload_notices,
+            has_unnotified_read: false,
             node,
         }
     }
@@ -103,6 +117,7 @@ impl NodeSession {
         let Frame { request_id, message, payload_bytes } = frame;
         let node = &*self.node;
         node.load_shedders()[self.thread_index].record_delay(queue_delay, now);
+        self.has_unnotified_read |= matches!(message, Request::Probe { .. } | Request::Get { .. });
         let reply = match message {
             Request::Data { reservation } => return Ok(Action::ReceiveData(reservation)),
             _ if payload_bytes > 0 => return Err(ProtocolViolation("only Data has a payload")),
@@ -267,6 +282,14 @@ impl NodeSession {
             self.link_limit = limit;
         }
         Some(self.node.create_response(reply))
+    }
+
+    /// Returns the response with request id 0 that reports an overload to a reader, at most once for each request.
+    pub fn take_overload_notice(&mut self) -> Option<Response> {
+        let is_due =
+            self.has_overload_notices && self.has_unnotified_read && self.node.scheduler().is_overloaded();
+        self.has_unnotified_read &= !is_due && !self.transfers.is_empty();
+        is_due.then(|| self.node.create_response(Reply::Overloaded))
     }
 
     /// Passes the frames of the next write to `emit`. Returns `false` if the session has no send grant.

@@ -1,8 +1,8 @@
 //! Gives the [`Scheduler`] a lock, and wakes the connections that it issues send grants to. A change of the
-//! link's limit wakes all of them.
+//! link's limit or the start of an overload wakes all of them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 
 use kvfence_core::time::Timestamp;
@@ -25,13 +25,19 @@ pub(crate) struct SharedScheduler {
     state: Mutex<State>,
     /// A copy of [`Scheduler::get_link_limit`], which each session reads whenever it runs.
     link_limit: AtomicU64,
+    /// The same for [`Scheduler::is_overloaded`].
+    is_overloaded: AtomicBool,
 }
 
 impl SharedScheduler {
     pub(crate) fn new(thread_count: usize, link_bytes_per_second: Option<f64>) -> Arc<Self> {
         let scheduler = Scheduler::new(thread_count, link_bytes_per_second);
         let state = Mutex::new(State { scheduler, wakers: Vec::new(), latest_time: Timestamp::ZERO });
-        Arc::new(Self { state, link_limit: AtomicU64::new(NO_LIMIT) })
+        Arc::new(Self { state, link_limit: AtomicU64::new(NO_LIMIT), is_overloaded: AtomicBool::new(false) })
+    }
+
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.is_overloaded.load(Ordering::Acquire)
     }
 
     pub(crate) fn get_link_limit(&self) -> Option<u64> {
@@ -68,6 +74,11 @@ impl SharedScheduler {
             self.link_limit.store(scheduler.get_link_limit().unwrap_or(NO_LIMIT), Ordering::Release);
             granted_wakers.extend(wakers.iter().flatten().cloned());
             tracing::info!(bytes_per_second = scheduler.get_link_limit(), "the link's limit changed");
+        }
+        if scheduler.is_overloaded() != self.is_overloaded() {
+            self.is_overloaded.store(scheduler.is_overloaded(), Ordering::Release);
+            let connections = scheduler.iter_overloaded_connections();
+            granted_wakers.extend(connections.filter_map(|id| wakers[id.0].clone()));
         }
         // Waking another thread is a system call.
         drop(state);

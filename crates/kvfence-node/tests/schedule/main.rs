@@ -66,11 +66,12 @@ fn one_client_host_is_served_like_many_if_the_link_rate_is_configured() {
 
 /// The node cannot tell the two bottlenecks apart, and only the client knows what else its own link carries.
 #[test]
-fn backlog_of_one_host_fills_its_bottleneck_with_a_short_queue_and_is_no_overload() {
+fn backlog_of_one_client_fills_its_bottleneck_with_a_short_queue_and_is_no_overload() {
     for is_node_link in [true, false] {
         let mut model = create_model(64);
         let rate = if is_node_link { model.link_rate } else { model.link_rate / 10.0 };
         model.host_rates.extend((!is_node_link).then_some((0, rate)));
+        model.max_wait = Duration::from_secs(1);
         let offer = |model: &mut Model| model.offer_load("acme", 0..CONNECTIONS_PER_HOST, 3.0 * rate);
         model.run(1.0, offer);
         let gets = model.run(4.0, offer);
@@ -399,10 +400,25 @@ fn slow_paused_and_dead_readers_neither_idle_the_link_nor_delay_the_others() {
 }
 
 #[test]
-fn a_configured_rate_admits_the_blocks_that_fit_the_timeout_and_the_wait() {
+fn overloaded_node_admits_the_blocks_that_fit_the_timeout_and_the_wait() {
     let mut scheduler = Scheduler::new(1, Some(1000.0));
-    let route = Route { thread_index: 0, host: [10, 0, 0, 1].into(), is_same_host: false, segment_bytes: 1 };
-    let (connection, now) = (scheduler.open_connection(route), Default::default());
+    let connections = [1, 2, 3].map(|host_index| open_remote_connection(&mut scheduler, host_index));
+    let (max_wait, timeout) = (Duration::ZERO, Duration::from_secs(1));
+    let demand = Demand { tenant: Some("acme".into()), block_bytes: 100, block_count: 8, max_wait, timeout };
+    // Before an overload, only the configured rate refuses blocks.
+    let counts =
+        connections.map(|connection| scheduler.admit(connection, &demand, Timestamp::ZERO).block_count);
+    assert_eq!(counts, [8, 2, 0]);
+    scheduler.admit(connections[2], &Demand { timeout: 2 * timeout, ..demand.clone() }, Timestamp::ZERO);
+    assert_eq!(
+        scheduler.announce_wait(connections[0], &demand.tenant, timeout, Timestamp::ZERO),
+        timeout / 4
+    );
+    // None of these gets has been sent in a third of their timeout.
+    let now = Timestamp::ZERO + timeout / 3;
+    assert_eq!(scheduler.announce_wait(connections[0], &demand.tenant, timeout, now).as_millis(), 1800);
+    connections.into_iter().for_each(|connection| scheduler.close_connection(connection, now));
+    let connection = open_remote_connection(&mut scheduler, 1);
     let mut admit = |tenant: &str, max_wait_ms, timeout_ms| {
         let [max_wait, timeout] = [max_wait_ms, timeout_ms].map(Duration::from_millis);
         let demand =
@@ -414,6 +430,8 @@ fn a_configured_rate_admits_the_blocks_that_fit_the_timeout_and_the_wait() {
     assert_eq!(admit("acme", 499, 9000), (500, 0));
     assert_eq!(admit("acme", 500, 750), (500, 2));
     assert_eq!(admit("other", 0, 650), (0, 3));
+    assert_eq!(admit("third", 0, 2000), (0, 0));
+    assert_eq!(admit("third", 0, 3000), (0, 8));
     scheduler.close_connection(connection, now);
     assert_eq!(scheduler.collect_load(now).queued_bytes, 0);
 }
@@ -708,7 +726,6 @@ fn slow_hosts_do_not_replace_the_configured_rate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn overload_is_refused_on_a_link_with_a_quarter_of_its_configured_rate() {
     let link_rate = LINK_RATE / 64.0;
     let mut model =
@@ -717,10 +734,7 @@ fn overload_is_refused_on_a_link_with_a_quarter_of_its_configured_rate() {
     model.run(2.0, offer);
     let gets = model.run(4.0, offer);
     let p99_ms = compute_p99_ms(gets.iter().filter(|get| get.decision.block_count > 0));
-    assert!(
-        p99_ms < 500.0,
-        "known issue: admitted gets take {p99_ms:.0} ms, although they accept a wait of 250 ms"
-    );
+    assert!(p99_ms < 500.0, "admitted gets take {p99_ms:.0} ms, although they accept a wait of 250 ms");
 }
 
 #[test]

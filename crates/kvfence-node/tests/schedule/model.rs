@@ -79,6 +79,8 @@ pub struct Model {
     pub random: StdRng,
     sockets: Vec<Socket>,
     active_connections: Vec<usize>,
+    /// The gets that were admitted although their announced wait exceeds [`Self::max_wait`].
+    overdue_gets: Vec<TransferId>,
     link_queue: VecDeque<(usize, u64)>,
     link_queue_bytes: u64,
     host_free_at: BTreeMap<usize, Timestamp>,
@@ -127,6 +129,7 @@ impl Model {
             queue_delays: Vec::new(),
             random: StdRng::seed_from_u64(1),
             active_connections: Vec::new(),
+            overdue_gets: Vec::new(),
             link_queue: VecDeque::new(),
             link_queue_bytes: 0,
             host_free_at: BTreeMap::new(),
@@ -148,6 +151,8 @@ impl Model {
         let (arrived_at, remaining_bytes) = (self.now, decision.block_count as u64 * self.block_bytes);
         let get = Get { tenant, connection, arrived_at, decision, finished_at: None, remaining_bytes };
         self.gets.insert(decision.transfer, get);
+        self.overdue_gets
+            .extend((remaining_bytes > 0 && decision.wait > self.max_wait).then_some(decision.transfer));
         if !self.active_connections.contains(&connection) {
             self.active_connections.push(connection);
         }
@@ -181,6 +186,7 @@ impl Model {
             self.receive_acknowledgements();
             if self.now >= self.descheduled_until {
                 self.drive_connections();
+                self.cancel_overdue_gets();
             }
             self.drain_link();
             self.now += STEP;
@@ -191,6 +197,20 @@ impl Model {
                 || end > get.arrived_at + Duration::from_secs(1)
         };
         self.gets.values().filter(|get| get.arrived_at >= start).filter(is_settled).cloned().collect()
+    }
+
+    /// Acts as clients do on the notice of an overload. A cancelled get counts as refused.
+    fn cancel_overdue_gets(&mut self) {
+        if !self.scheduler.is_overloaded() {
+            return;
+        }
+        for transfer in std::mem::take(&mut self.overdue_gets) {
+            let get = self.gets.get_mut(&transfer).unwrap();
+            if get.remaining_bytes == get.decision.block_count as u64 * self.block_bytes {
+                self.scheduler.cancel(ConnectionId(get.connection), transfer, 0, self.now);
+                get.decision.block_count = 0;
+            }
+        }
     }
 
     fn drive_connections(&mut self) {

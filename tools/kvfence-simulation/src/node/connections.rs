@@ -69,6 +69,7 @@ impl Connection {
             max_write_bytes: CHUNK_BYTES as usize,
             stored_block_bytes: Some(PAYLOAD_BYTES),
             ring_change_count: node.get_ring_change_count(),
+            has_overload_notices: true,
         };
         let waker = Waker::from(Arc::new(SocketWaker(wake_queue.clone(), socket)));
         context.network.write_frame(socket, Frame::Hello);
@@ -172,6 +173,10 @@ impl Connection {
         }
         if let Some(response) = self.session.take_link_notice(now) {
             context.count_event("link notices");
+            context.network.write_frame(self.socket, Frame::Response(0, response, None));
+        }
+        if let Some(response) = self.session.take_overload_notice() {
+            context.count_event("overload notices");
             context.network.write_frame(self.socket, Frame::Response(0, response, None));
         }
         while self.try_write(now, context) {}

@@ -170,7 +170,7 @@ impl State {
                 if get.admission.is_some() {
                     longest_age = longest_age.max(self.context.now.duration_since(request.sent_at));
                 }
-                if restore.is_get_overdue(get, request.sent_at, self.context.now) {
+                if restore.is_get_overdue(get, request.sent_at, &self.context) {
                     self.context.actions.push_back(Action::Abandon {
                         connection: id,
                         request_id,

@@ -48,6 +48,8 @@ impl State {
                 }
             } else if response.reply == Reply::Waiting {
                 state.context.pool.record_progress(id);
+            } else if response.reply == Reply::Overloaded {
+                state.context.overload_reported_at = Some(now);
             }
             state.observe_version(node, response.ring_version);
         });
@@ -184,6 +186,10 @@ impl State {
         wait: Duration,
         admissions: &[Admission],
     ) {
+        // A node without notices reports an overload only by its refusals.
+        if admissions.contains(&Admission::Refused) {
+            self.context.overload_reported_at = Some(self.context.now);
+        }
         let queued_count = admissions.iter().filter(|&&admission| admission == Admission::Queued).count();
         let Some((call, indexes)) = self.context.pool.get_table(id).admit_get(request_id, wait, queued_count)
         else {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
-use kvfence_core::message::Request;
+use kvfence_core::message::{OVERLOAD_WAIT_DIVISOR, Request};
 use kvfence_core::time::Timestamp;
 
 use super::locator::Locator;
@@ -16,11 +16,9 @@ use crate::state::blocks::Blocks;
 use crate::state::context::Context;
 use crate::state::pool::{Get, Pending};
 
-/// A restore gives up on a node that announces a longer wait than its timeout divided by this.
-const WAIT_DIVISOR: u32 = 4;
-/// An announced wait is only an estimate. A restore gives up on a busy node that has begun no block by this share
-/// of its timeout.
-const START_SHARE: f64 = 0.29;
+/// Once a node has reported an overload, a restore gives up on any node that announces a longer wait than its timeout
+/// divided by this. That leaves a margin for the estimate until the start timeout.
+const CLUSTER_OVERLOAD_WAIT_DIVISOR: u32 = 5;
 /// A node counts as idle if its last wait was at most the timeout divided by this.
 const IDLE_WAIT_DIVISOR: u32 = 32;
 /// A get is split over a further connection for each this many bytes.
@@ -51,15 +49,29 @@ pub(super) fn is_idle(wait: Duration, blocks: &Blocks) -> bool {
     wait <= blocks.request().timeout / IDLE_WAIT_DIVISOR
 }
 
-/// Whether a busy node has left `get` waiting for so long that the prefix should end at it.
-pub(super) fn is_get_overdue(get: &Get, sent_at: Timestamp, blocks: &Blocks, now: Timestamp) -> bool {
+/// Whether a node has reported an overload within the call's timeout. The others may be about to, and a prefix that ends
+/// late wastes what the nodes have sent behind its end.
+fn is_cluster_overloaded(blocks: &Blocks, context: &Context) -> bool {
+    context
+        .overload_reported_at
+        .is_some_and(|time| context.now.duration_since(time) < blocks.request().timeout)
+}
+
+/// Returns the time within which a busy node must begin a block in an overload.
+fn compute_start_timeout(blocks: &Blocks) -> Duration {
+    blocks.request().timeout / OVERLOAD_WAIT_DIVISOR
+}
+
+/// Whether a busy node leaves `get` waiting for so long in an overload that the prefix should end at it.
+pub(super) fn is_get_overdue(get: &Get, sent_at: Timestamp, blocks: &Blocks, context: &Context) -> bool {
     let (Some((wait, _)), Some(&index)) = (get.admission, get.indexes.iter().flatten().next()) else {
         return false;
     };
     // The wait for the window never counts. That for earlier blocks' locations does if the node is clearly busy.
     let start = if is_idle(wait, blocks) { sent_at } else { sent_at.min(blocks.granted_at()) };
-    !wait.is_zero()
-        && now >= start + blocks.request().timeout.mul_f64(START_SHARE)
+    is_cluster_overloaded(blocks, context)
+        && !wait.is_zero()
+        && context.now.max(sent_at + wait).duration_since(start) >= compute_start_timeout(blocks)
         && !blocks.has_block_from(blocks.get_node(index))
 }
 
@@ -101,7 +113,12 @@ impl Fetcher {
         }
         let end = if blocks.stops_at_hole() { blocks.count_located_blocks() } else { blocks.len() };
         let remaining_time = blocks.deadline().duration_since(context.now);
-        let max_wait = (blocks.request().timeout / WAIT_DIVISOR).min(remaining_time);
+        let start_timeout = compute_start_timeout(blocks);
+        let max_wait = match is_cluster_overloaded(blocks, context) {
+            true => blocks.request().timeout / CLUSTER_OVERLOAD_WAIT_DIVISOR,
+            false => start_timeout,
+        }
+        .min(remaining_time);
         let (mut gets, mut next_index, mut room) = (Groups::default(), 0, None);
         while let Some(index) = blocks.find_located(next_index)
             && index < end.max(self.redirects.find_end()).min(blocks.frontier())
@@ -114,6 +131,10 @@ impl Fetcher {
                 Some(Reason::QueueFull) => blocks.settle(index, Reason::QueueFull),
                 Some(_) => locator.relocate_block(index, blocks),
                 None if self.waits.get(index).is_some_and(|&wait| wait > max_wait) => {
+                    // These holes keep the nodes' backlogs too short for further reports.
+                    if self.waits[index] > start_timeout || is_cluster_overloaded(blocks, context) {
+                        context.overload_reported_at = Some(context.now);
+                    }
                     blocks.settle(index, Reason::Overloaded)
                 }
                 None => {
@@ -161,24 +182,23 @@ impl Fetcher {
         let part_count = (indexes.len() * block_bytes / part_bytes).clamp(1, indexes.len());
         let connections = context.pool.choose_connections(node, part_count, now);
         // The node cannot tell that a get waits for the client's other gets, which is no overload.
-        let is_only_get = connections.len() == 1
-            && indexes.len() <= MAX_REQUEST_BLOCKS
-            && context.pool.count_download_bytes(node) == 0;
-        let start_timeout = timeout.mul_f64(START_SHARE);
+        let may_queue_behind_own_gets =
+            indexes.len() > MAX_REQUEST_BLOCKS || context.pool.count_download_bytes(node) > 0;
+        let start_timeout = compute_start_timeout(blocks);
         // A block that has used up the start timeout in a busy replica's queue gets no second one.
         let is_overdue =
             self.redirects.was_overloaded(indexes[0]) && now >= blocks.granted_at() + start_timeout;
-        let max_wait = match (is_overdue, is_only_get) {
-            (true, _) => timeout / IDLE_WAIT_DIVISOR,
-            (false, true) => start_timeout,
-            (false, false) => timeout,
-        };
         let epoch = context.pool.get_epoch(node);
         let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
         for (part_index, &connection) in connections.iter().enumerate() {
             for part in
                 indexes[get_boundary(part_index)..get_boundary(part_index + 1)].chunks(MAX_REQUEST_BLOCKS)
             {
+                let max_wait = match (is_overdue, !may_queue_behind_own_gets && part[0] == indexes[0]) {
+                    (true, _) => timeout / IDLE_WAIT_DIVISOR,
+                    (false, true) => start_timeout,
+                    (false, false) => timeout,
+                };
                 let (redirection, cache_rule) = self.redirects.prepare_get(part, blocks, context);
                 let request = Request::Get {
                     batch: blocks.create_batch(epoch, part, now),

@@ -156,8 +156,8 @@ impl Restore {
     }
 
     /// See [`fetcher::is_get_overdue`].
-    pub(super) fn is_get_overdue(&self, get: &Get, sent_at: Timestamp, now: Timestamp) -> bool {
-        fetcher::is_get_overdue(get, sent_at, &self.blocks, now)
+    pub(super) fn is_get_overdue(&self, get: &Get, sent_at: Timestamp, context: &Context) -> bool {
+        fetcher::is_get_overdue(get, sent_at, &self.blocks, context)
     }
 
     /// Whether the host cache may replace `get`, which waits at its node. A block is withdrawn only once, because a

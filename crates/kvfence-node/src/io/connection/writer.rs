@@ -173,8 +173,11 @@ impl<'a> Writer<'a> {
             session.report_delivery(self.read_delivery(), now);
         }
         session.poll_disk(now, |request_id, response| pending.push(request_id, &response, None));
-        for response in
-            session.take_ring_notice(rand::random).into_iter().chain(session.take_link_notice(now))
+        for response in session
+            .take_ring_notice(rand::random)
+            .into_iter()
+            .chain(session.take_link_notice(now))
+            .chain(session.take_overload_notice())
         {
             pending.push(0, &response, None);
         }

@@ -1,16 +1,18 @@
 //! The backlog, the node's only load signal: what a tenant waits, which gets are queued, when writes are shed.
 //!
-//! Only what all clients share counts: the link and the threads. The route to one host does not, because the node sees
-//! only its own share of that host's link, which grows when other nodes finish.
+//! Normally only what all clients share counts: the link and the threads. The route to one host counts only in an
+//! overload, because the node sees only its own share of that host's link, which grows when other nodes finish.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kvfence_core::message::OVERLOAD_WAIT_DIVISOR;
 use kvfence_core::time::Timestamp;
 
 use super::connections::MIN_LINK_HOST_COUNT;
 use super::dispatch::FULL_LINK_SHARE;
 use super::flow::{Flow, Transfer};
+use super::overload::Arrival;
 use super::shares::{MOVE_TENANT, ShareId, Tenant};
 use super::state::Scheduler;
 use super::types::{ConnectionId, TransferId};
@@ -21,12 +23,9 @@ const MAX_THREAD_BACKLOG: Duration = Duration::from_millis(50);
 /// Delivered payload counts as in flight until the next report, whose timer has this resolution.
 const REPORT_DELAY: Duration = Duration::from_millis(1);
 
-/// While the kernel shares the link by socket, later gets pass earlier ones, and the slowest takes about this many times
-/// its forecast. A get then waits for at most its timeout divided by this.
+/// Later gets pass earlier ones while the kernel shares the link by socket, or if they are of other tenants. The slowest
+/// takes about this many times its forecast, so a get then waits for at most its timeout divided by this.
 const UNORDERED_WAIT_DIVISOR: u32 = 3;
-
-/// A measured rate below this share of the configured one is taken for that of a few slow hosts, which looks the same.
-const MIN_MEASURED_RATE_SHARE: f64 = 0.5;
 
 /// While the link has a limit, all clients test it at once. This many hosts suffice, also if one has a slow link itself.
 const MAX_TRIAL_COUNT: usize = 2;
@@ -46,9 +45,9 @@ pub struct Demand {
     pub block_bytes: u64,
     /// The number of blocks that the node has.
     pub block_count: usize,
-    /// Nothing is queued if the first block would wait longer.
+    /// In an overload, nothing is queued if the first block would wait longer.
     pub max_wait: Duration,
-    /// A block is queued only if it is expected to be sent within this time.
+    /// In an overload or with a configured rate, a block is queued only if it is expected to be sent within this time.
     pub timeout: Duration,
 }
 
@@ -119,9 +118,19 @@ impl Backlog {
 
     /// Returns the payload that is sent until `new_bytes` more of the tenant are. Each competitor sends as much meanwhile.
     fn count_bytes(&self, new_bytes: u64, competitor_count: usize) -> u64 {
-        let own_bytes = self.own_bytes + new_bytes;
-        let other_bytes = self.other_bytes.min(own_bytes.saturating_mul(competitor_count as u64));
-        self.in_flight_bytes + own_bytes + other_bytes
+        self.in_flight_bytes
+            + self.own_bytes
+            + new_bytes
+            + self.count_other_bytes(new_bytes, competitor_count)
+    }
+
+    /// Returns the other tenants' part of [`Self::count_bytes`].
+    fn count_other_bytes(&self, new_bytes: u64, competitor_count: usize) -> u64 {
+        self.other_bytes.min((self.own_bytes + new_bytes).saturating_mul(competitor_count as u64))
+    }
+
+    fn estimate_time(&self, new_bytes: u64, competitor_count: usize) -> Duration {
+        self.convert_bytes(self.count_bytes(new_bytes, competitor_count))
     }
 
     fn estimate_drain_time(&self) -> Duration {
@@ -129,9 +138,9 @@ impl Backlog {
     }
 }
 
-/// The backlogs of the link and of a connection's thread.
+/// The backlogs of the link, of a connection's thread and of the route to its host.
 struct Forecast {
-    backlogs: [Backlog; 2],
+    backlogs: [Backlog; 3],
     /// Whether the kernel's shares of the link, and not the order of the gets, decide when the get ends.
     is_unordered: bool,
     competitor_count: usize,
@@ -139,17 +148,50 @@ struct Forecast {
 
 impl Forecast {
     fn estimate_time(&self, new_bytes: u64) -> Duration {
-        let times = self
-            .backlogs
-            .map(|backlog| backlog.convert_bytes(backlog.count_bytes(new_bytes, self.competitor_count)));
+        let times = self.backlogs.map(|backlog| backlog.estimate_time(new_bytes, self.competitor_count));
         times.into_iter().max().unwrap_or_default()
+    }
+
+    /// Returns the number of leading blocks of `demand` that are expected to be sent in time.
+    fn count_timely_blocks(&self, demand: &Demand) -> usize {
+        let wait = self.estimate_time(0);
+        let max_unordered_wait = demand.timeout / UNORDERED_WAIT_DIVISOR;
+        let byte_count = demand.block_count as u64 * demand.block_bytes;
+        let has_many_competitors = self.competitor_count > 1
+            && self.backlogs.iter().any(|backlog| {
+                backlog.convert_bytes(backlog.count_other_bytes(byte_count, self.competitor_count))
+                    > max_unordered_wait
+            });
+        if wait > demand.max_wait || self.is_unordered && wait > max_unordered_wait || has_many_competitors {
+            return 0;
+        }
+        count_fitting_blocks(demand, |byte_count| self.estimate_time(byte_count))
     }
 }
 
+/// Returns the number of leading blocks of `demand` that are sent within its timeout, if `estimate_time` is right.
+fn count_fitting_blocks(demand: &Demand, estimate_time: impl Fn(u64) -> Duration) -> usize {
+    // Without a backlog one block always goes, because only traffic corrects a rate that is too low.
+    let is_in_time = |&count: &usize| {
+        estimate_time(count as u64 * demand.block_bytes) <= demand.timeout
+            || count == 1 && estimate_time(0).is_zero()
+    };
+    (1..=demand.block_count).rev().find(is_in_time).unwrap_or(0)
+}
+
 impl Scheduler {
-    /// Returns the time after which a get of `tenant` on `connection` would start.
-    pub fn estimate_wait(&self, connection: ConnectionId, tenant: &Tenant, now: Timestamp) -> Duration {
-        self.create_forecast(connection, tenant, now).estimate_time(0)
+    /// Returns the time after which a get of `tenant` on `connection` would start. A client with `timeout` ends its
+    /// prefix at a long one, so that is announced only in an overload.
+    pub fn announce_wait(
+        &mut self,
+        connection: ConnectionId,
+        tenant: &Tenant,
+        timeout: Duration,
+        now: Timestamp,
+    ) -> Duration {
+        self.update_overload(now);
+        let wait = self.create_forecast(connection, tenant, now).estimate_time(0);
+        if self.is_overloaded() { wait } else { wait.min(timeout / OVERLOAD_WAIT_DIVISOR) }
     }
 
     /// Returns the payload that the link carries before a get of `tenant` on `connection`. Unlike the wait, it needs no
@@ -172,31 +214,38 @@ impl Scheduler {
         self.demand.compute_use_count(now) as u64
     }
 
-    /// Queues the leading blocks of `demand` that can be sent in time. Call [`Self::take_grant`] afterwards.
+    /// Queues the leading blocks of `demand` that can be sent in time. Without an overload, only the configured rate
+    /// limits those of a get. Call [`Self::take_grant`] afterwards.
     pub fn admit(&mut self, connection: ConnectionId, demand: &Demand, now: Timestamp) -> Decision {
         let is_get = demand.tenant.as_deref().is_some_and(|tenant| tenant != MOVE_TENANT);
         if is_get {
             self.demand.record_uses(demand.block_count as u64 * demand.block_bytes, now);
         }
         self.flows[connection].contact_at = now;
+        self.update_overload(now);
         let forecast = self.create_forecast(connection, &demand.tenant, now);
         let wait = forecast.estimate_time(0);
-        // Without a backlog one block always goes, because only traffic corrects a rate that is too low.
-        let is_in_time = |&count: &usize| {
-            wait.is_zero() && count == 1
-                || forecast.estimate_time(count as u64 * demand.block_bytes) <= demand.timeout
+        let block_count = if !is_get || self.is_overloaded() {
+            forecast.count_timely_blocks(demand)
+        } else if self.configured_link_rate.is_some() {
+            let link = forecast.backlogs[0];
+            count_fitting_blocks(demand, |byte_count| {
+                link.estimate_time(byte_count, forecast.competitor_count)
+            })
+        } else {
+            demand.block_count
         };
-        let max_wait = match forecast.is_unordered {
-            true => demand.max_wait.min(demand.timeout / UNORDERED_WAIT_DIVISOR),
-            false => demand.max_wait,
-        };
-        let counts = 1..=if wait <= max_wait { demand.block_count } else { 0 };
-        let block_count = counts.rev().find(is_in_time).unwrap_or(0);
         self.last_transfer.0 += 1;
         let (transfer, byte_count) = (self.last_transfer, block_count as u64 * demand.block_bytes);
         if byte_count > 0 {
+            let arrival = is_get.then_some(Arrival {
+                requested_at: now,
+                timeout: demand.timeout,
+                is_first_get: demand.max_wait < demand.timeout,
+                delivered_bytes: self.overload.delivered_bytes,
+            });
             self.change_queues(connection, now, |flow, shares| {
-                let transfer = Transfer { id: transfer, byte_count, requested_at: is_get.then_some(now) };
+                let transfer = Transfer { id: transfer, byte_count, arrival };
                 flow.push_transfer(shares.add_transfer(&demand.tenant), transfer);
             });
         }
@@ -260,15 +309,24 @@ impl Scheduler {
         load
     }
 
-    pub(super) fn iter_backlogged_flows(&self) -> impl Iterator<Item = &Flow> {
+    pub(super) fn iter_backlogged_flows(&self) -> impl Iterator<Item = &Flow> + Clone {
         self.backlogged.iter().map(|&connection| &self.flows[connection])
     }
 
-    /// Other traffic can take a part of the configured rate, so a lower measured one replaces it.
+    /// Other traffic can take a part of the configured rate. A few slow hosts look the same, so a lower measured rate
+    /// replaces it only in an overload.
     pub(super) fn get_link_rate(&self) -> Option<f64> {
         let Some(configured) = self.configured_link_rate else { return self.link.bytes_per_second() };
-        let plausible = configured * MIN_MEASURED_RATE_SHARE..configured;
-        self.link.bytes_per_second().filter(|rate| plausible.contains(rate)).or(Some(configured))
+        self.link
+            .bytes_per_second()
+            .filter(|&rate| rate < configured && self.is_overloaded())
+            .or(Some(configured))
+    }
+
+    /// Whether the client of `flow` still takes payload. One that is cut off stalls only after its next grant, and a
+    /// link that was silent until `silence_end` has issued few.
+    pub(super) fn is_reader_active(&self, flow: &Flow, silence_end: Timestamp) -> bool {
+        !flow.is_stalled && (flow.contact_at >= silence_end || self.hosts[flow.host_index].is_same_host)
     }
 
     /// Whether the payload of `flow` waits for the route to its host, and so delays no other host.
@@ -304,14 +362,16 @@ impl Scheduler {
         let mut thread = Backlog::new(self.threads[own_flow.thread_index].get_bytes_per_second());
         let is_unordered = self.do_routes_share_link(now);
         // A host without a queue of its own passes the others, whichever bottleneck they wait for.
-        let shares_link = is_unordered && self.is_limited_by_route(own_flow, now);
-        if [link, thread].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
-            // A client that is cut off stalls only after its next grant, and a silent link issues few.
+        let is_route_limited = self.is_limited_by_route(own_flow, now);
+        let shares_link = is_unordered && is_route_limited;
+        // With few hosts or with shares by socket, the link's rate is unknown or is not the rate of this host.
+        let has_route =
+            self.is_overloaded() && is_route_limited && (is_unordered || self.link.lacks_demand());
+        let mut route = Backlog::new(has_route.then(|| self.hosts[own_flow.host_index].path.mean_rate()));
+        if [link, thread, route].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
             let silence_end = self.link_queue.find_silence_end(now);
             for flow in self.iter_backlogged_flows() {
-                let may_be_cut_off =
-                    flow.contact_at < silence_end && !self.hosts[flow.host_index].is_same_host;
-                if (flow.is_stalled || may_be_cut_off) && !std::ptr::eq(flow, own_flow) {
+                if !self.is_reader_active(flow, silence_end) && !std::ptr::eq(flow, own_flow) {
                     continue;
                 }
                 if shares_link
@@ -319,6 +379,9 @@ impl Scheduler {
                     || !self.is_limited_by_route(flow, now)
                 {
                     link.add_flow(flow, share);
+                }
+                if flow.host_index == own_flow.host_index {
+                    route.add_flow(flow, share);
                 }
                 if flow.thread_index == own_flow.thread_index {
                     thread.add_queues(flow, share);
@@ -333,6 +396,6 @@ impl Scheduler {
             link.bytes_per_second = link.bytes_per_second.map(|rate| rate * (1.0 - fraction));
         }
         let competitor_count = self.shares.count_competitors(share);
-        Forecast { backlogs: [link, thread], is_unordered, competitor_count }
+        Forecast { backlogs: [link, thread, route], is_unordered, competitor_count }
     }
 }

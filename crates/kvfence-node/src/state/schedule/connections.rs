@@ -10,8 +10,9 @@ use slab::Slab;
 use super::flow::{Flow, FlowState, SentGrant};
 use super::link_monitor::{Acknowledgement, LinkMonitor};
 use super::link_queue::LinkQueue;
+use super::overload::Overload;
 use super::path::Path;
-use super::shares::Shares;
+use super::shares::{ShareId, Shares};
 use super::state::{Host, Scheduler};
 use super::thread::Thread;
 use super::types::{ConnectionId, Delivery, Route, SendGrant, SendResult, TransferId};
@@ -39,6 +40,7 @@ impl Scheduler {
             link: Path::new(MIN_LINK_HOST_COUNT, TARGET_DELAY),
             link_queue: LinkQueue::default(),
             monitor: LinkMonitor::default(),
+            overload: Overload::default(),
             move_bytes: 0,
             uploads: Uploads::default(),
             hosts: Slab::new(),
@@ -212,6 +214,10 @@ impl Scheduler {
                 path.record_delivery(host_index, delivered_bytes, granted_at, now)
             });
         }
+        if self.flows[connection].charged_share != Some(ShareId::MOVES) {
+            self.overload.delivered_bytes += delivered_bytes;
+        }
+        self.update_overload(now);
         self.dispatch(now);
         let interval = is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL));
         self.flows[connection].report_at = interval.map(|interval| now + interval);

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use kvfence_core::time::Timestamp;
 
 use super::link_queue::{LinkQueue, QueuePosition};
+use super::overload::Arrival;
 use super::shares::{ShareId, Shares};
 use super::thread::Candidate;
 use super::types::{ConnectionId, Route, SendGrant, TransferId};
@@ -14,7 +15,7 @@ pub(super) struct Transfer {
     /// The bytes that no grant covers yet.
     pub(super) byte_count: u64,
     /// `None` for a move or a ping, which no caller waits for.
-    pub(super) requested_at: Option<Timestamp>,
+    pub(super) arrival: Option<Arrival>,
 }
 
 /// The unacknowledged part of a grant.
@@ -115,6 +116,12 @@ impl Flow {
         self.grants.front().map(|grant| grant.granted_at)
     }
 
+    /// Returns each queued get with the bytes that no grant covers yet.
+    pub(super) fn iter_gets(&self) -> impl Iterator<Item = (Arrival, u64)> {
+        let transfers = self.queues.iter().flat_map(|queue| &queue.transfers);
+        transfers.filter_map(|transfer| Some((transfer.arrival?, transfer.byte_count)))
+    }
+
     pub(super) fn push_transfer(&mut self, share: ShareId, transfer: Transfer) {
         let index = self.queues.iter().position(|queue| queue.share == share).unwrap_or_else(|| {
             self.queues.push(Queue { share, transfers: VecDeque::new(), byte_count: 0 });
@@ -159,7 +166,7 @@ impl Flow {
         let transfer = self.open_transfer.unwrap_or(transfer);
         let queue = self.queues.iter_mut().find(|queue| queue.transfers[0].id == transfer);
         let queue = queue.expect("the transfer is first in its queue");
-        let Transfer { id, byte_count: remaining_bytes, requested_at } = &mut queue.transfers[0];
+        let Transfer { id, byte_count: remaining_bytes, arrival } = &mut queue.transfers[0];
         let byte_count = grant_bytes.min(*remaining_bytes);
         *remaining_bytes -= byte_count;
         queue.byte_count -= byte_count;
@@ -173,7 +180,7 @@ impl Flow {
             byte_count,
             granted_at: now,
             position: None,
-            requested_at: *requested_at,
+            requested_at: arrival.map(|arrival| arrival.requested_at),
         });
         (queue.share, byte_count)
     }

@@ -11,6 +11,7 @@ use slab::Slab;
 use super::flow::Flow;
 use super::link_monitor::{Episode, LinkMonitor};
 use super::link_queue::LinkQueue;
+use super::overload::Overload;
 use super::path::Path;
 use super::shares::{ShareId, Shares};
 use super::thread::Thread;
@@ -49,6 +50,7 @@ pub struct Scheduler {
     pub(super) link: Path,
     pub(super) link_queue: LinkQueue,
     pub(super) monitor: LinkMonitor,
+    pub(super) overload: Overload,
     /// The bytes of moves in the link's window.
     pub(super) move_bytes: u64,
     pub(super) uploads: Uploads,

@@ -48,7 +48,7 @@ pub(super) fn probe_blocks(
     node.metrics().record_probe(purpose, hit_count, commits.len() - context_count - hit_count);
     let tenant = Some(batch.namespace.tenant.clone());
     let (wait, demand_bytes) = transfers.scheduled().update(now, |scheduler, id, now| {
-        (scheduler.estimate_wait(id, &tenant, now), scheduler.compute_demand_bytes(now))
+        (scheduler.announce_wait(id, &tenant, batch.timeout, now), scheduler.compute_demand_bytes(now))
     });
     Ok(Reply::Probed { grant, wait, demand_bytes, commits, disk })
 }
@@ -104,8 +104,9 @@ pub(super) fn admit_get(
     };
     let Decision { wait, block_count, transfer } = transfers.admit(demand, now);
     // No block is read behind one that the link refuses.
+    let is_link_late = wait > max_wait && (is_move || node.scheduler().is_overloaded());
     let end_index =
-        if may_queue && wait <= max_wait { indexes.get(block_count).copied().unwrap_or(u32::MAX) } else { 0 };
+        if may_queue && !is_link_late { indexes.get(block_count).copied().unwrap_or(u32::MAX) } else { 0 };
     disk_indexes.retain(|&index| index < end_index);
     transfers.disk_waits().queue_reads((&store, &get), &mut disk_indexes, max_wait, now);
     indexes.truncate(block_count);

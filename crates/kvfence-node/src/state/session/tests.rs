@@ -69,6 +69,7 @@ impl VirtualThread {
         let route =
             Route { thread_index: 0, host: [10, 0, 0, 1].into(), is_same_host: false, segment_bytes: 1448 };
         let config = SessionConfig {
+            has_overload_notices: true,
             claims: Claims::UNRESTRICTED,
             route,
             max_write_bytes: MIB,

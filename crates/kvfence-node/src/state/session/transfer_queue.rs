@@ -86,6 +86,10 @@ impl TransferQueue {
         self.memory_bytes.load(Ordering::Relaxed) >= MAX_TRANSFER_MEMORY_BYTES
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.transfers.is_empty()
+    }
+
     pub(super) fn is_block_open(&self) -> bool {
         self.is_block_open
     }

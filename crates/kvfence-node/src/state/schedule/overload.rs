@@ -1,0 +1,103 @@
+//! Decides from elapsed time whether the node is overloaded. **Only then may an estimate end a read.**
+//! `journal/overload-gate.md` has the reasons.
+//!
+//! The measurement is what the node has delivered while its oldest get has waited. A burst that fits its timeout, a short
+//! drop of the rate and an estimate that is too low are therefore no overload.
+
+use std::time::Duration;
+
+use kvfence_core::message::OVERLOAD_WAIT_DIVISOR;
+use kvfence_core::time::Timestamp;
+
+use super::flow::Flow;
+use super::state::Scheduler;
+use super::types::ConnectionId;
+
+/// A check visits every queued get.
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The request of a queued get.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    pub(super) requested_at: Timestamp,
+    pub(super) timeout: Duration,
+    /// Whether its client had no other get on the node.
+    pub(super) is_first_get: bool,
+    /// [`Overload::delivered_bytes`] at `requested_at`.
+    pub(super) delivered_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Overload {
+    /// The acknowledged payload without that of moves.
+    pub(super) delivered_bytes: u64,
+    is_active: bool,
+    /// The last check that found an overload, and how long that verdict lasts.
+    confirmation: (Timestamp, Duration),
+    next_check_at: Timestamp,
+}
+
+impl Scheduler {
+    /// Whether the node was overloaded at the last request or delivery report.
+    pub fn is_overloaded(&self) -> bool {
+        self.overload.is_active
+    }
+
+    /// Returns the connections with a backlog if the node is overloaded, and otherwise none.
+    pub fn iter_overloaded_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.backlogged.iter().copied().filter(|_| self.is_overloaded())
+    }
+
+    pub(super) fn update_overload(&mut self, now: Timestamp) {
+        let (confirmed_at, duration) = self.overload.confirmation;
+        self.overload.is_active = now.duration_since(confirmed_at) < duration;
+        if now >= self.overload.next_check_at {
+            self.overload.next_check_at = now + CHECK_INTERVAL;
+            if let Some(duration) = self.check_overload(now) {
+                (self.overload.is_active, self.overload.confirmation) = (true, (now, duration));
+            }
+        }
+    }
+
+    /// Returns how long the node counts as overloaded, if its backlog shows an overload.
+    ///
+    /// An overload begins when the backlog would outlast the oldest get's timeout. Refusals then keep the backlog short, so
+    /// it lasts while gets still wait for half of what their clients accept.
+    fn check_overload(&self, now: Timestamp) -> Option<Duration> {
+        let silence_end = self.link_queue.find_silence_end(now);
+        let flows = self.iter_backlogged_flows().filter(|flow| self.is_reader_active(flow, silence_end));
+        let get_age = |arrival: &Arrival| now.duration_since(arrival.requested_at);
+        let arrivals = flows.clone().flat_map(Flow::iter_gets).map(|(arrival, _)| arrival);
+        let oldest = arrivals.filter(|arrival| get_age(arrival) < arrival.timeout).max_by_key(get_age)?;
+        let (age, accepted_wait) = (get_age(&oldest), oldest.timeout / OVERLOAD_WAIT_DIVISOR);
+        if age <= accepted_wait / 2 {
+            return None;
+        }
+        let queued_bytes: u64 =
+            flows.clone().flat_map(Flow::iter_gets).map(|(_, byte_count)| byte_count).sum();
+        let in_flight_bytes: u64 =
+            flows.clone().map(|flow| flow.counted_bytes - flow.counted_move_bytes).sum();
+        let rate = (self.overload.delivered_bytes - oldest.delivered_bytes) as f64 / age.as_secs_f64();
+        let wait = Duration::try_from_secs_f64((queued_bytes + in_flight_bytes) as f64 / rate)
+            .unwrap_or(Duration::MAX);
+        let begins =
+            || wait > accepted_wait.max(oldest.timeout - age) && self.has_independent_calls(flows, age, now);
+        (if self.is_overloaded() { wait > accepted_wait / 2 } else { begins() }).then_some(accepted_wait)
+    }
+
+    /// Whether the backlog of `flows`, whose oldest get has `age`, is more than the windows of a few calls. One or two
+    /// hosts may wait for their own links, which their clients share by themselves unless further calls keep arriving.
+    fn has_independent_calls<'a>(
+        &self,
+        flows: impl Iterator<Item = &'a Flow>,
+        age: Duration,
+        now: Timestamp,
+    ) -> bool {
+        let has_new_call = |flow: &&Flow| {
+            flow.iter_gets().any(|(arrival, _)| arrival.is_first_get && now < arrival.requested_at + age / 2)
+        };
+        !self.link.lacks_demand()
+            || self.threads.iter().any(|thread| thread.get_bytes_per_second().is_some())
+            || flows.filter(has_new_call).count() > 1
+    }
+}
