@@ -33,6 +33,8 @@ pub enum Action {
     ReturnPurge,
     SaveSnapshot,
     RestoreSnapshot,
+    /// Saves the store, and restores a snapshot from before the join of node 0.
+    RestoreEmptyRing,
     Wipe,
     /// The client restores the purged block from the node, and keeps state that derives from it.
     LoadState(usize),
@@ -104,6 +106,11 @@ impl Protocol {
                 (state.store, state.wiped_members) = (state.snapshot?, 0);
                 state.reset_count += 1;
             }
+            Action::RestoreEmptyRing => {
+                self.save_snapshot(state)?;
+                state.store = Store { outage_limit: state.store.outage_limit, ..Store::default() };
+                (state.reset_count, state.restore_ticks) = (state.reset_count + 1, TIMEOUT);
+            }
             Action::Wipe => self.wipe_store(state)?,
             Action::RenewOnCopy => {
                 let node = &mut state.nodes[0];
@@ -140,8 +147,10 @@ impl Protocol {
                 .iter()
                 .any(|node| node.lease_ticks > 0 && node.has_purged_block && !node.is_on_copy);
         let has_purge = state.store.has_purge;
+        let is_founder = state.store.get_member_mask() == 0;
         state.nodes[index] = Node {
             stage: Stage::Running,
+            founding_ticks: if is_founder { state.restore_ticks } else { 0 },
             lease_ticks: TIMEOUT,
             is_witness: self.has_defect(Defect::InheritFromStoredFlag)
                 && state.store.get_member_mask() & 1 != 0,
@@ -206,7 +215,10 @@ impl Protocol {
         }
         node.is_witness |= (record.is_witnessed && node.heartbeat_age < TIMEOUT)
             || node.gapless_ticks >= self.get_witness_ticks(&state.store, index);
-        let read_members = std::mem::replace(&mut node.read_members, state.store.get_member_mask());
+        let mut read_members = std::mem::replace(&mut node.read_members, state.store.get_member_mask());
+        if node.founding_ticks > 0 && !self.has_defect(Defect::FounderReadsJoins) {
+            read_members = 0;
+        }
         self.retire_lists(state, index);
         let node = &mut state.nodes[index];
         (node.lease_ticks, node.heartbeat_age) = (self.get_lease_ticks(index), 0);
@@ -244,8 +256,9 @@ impl Protocol {
             state.store.records[other].is_some_and(|record| record.read_members & 1 << index != 0)
         };
         let node = &mut state.nodes[index];
+        let is_founding = node.founding_ticks > 0 && !self.has_defect(Defect::FounderPromisesAtOnce);
         if node.retirement_ticks == 0
-            || (0..NODE_COUNT).filter(|other| members & 1 << other != 0).all(has_read)
+            || (!is_founding && (0..NODE_COUNT).filter(|other| members & 1 << other != 0).all(has_read))
         {
             (node.remover_lists, node.retirement_ticks) = (1 << node.list_index, 0);
         }

@@ -32,6 +32,8 @@ enum Defect {
     PromisesDirectlyAfterJoin,
     /// A list retires early although the node with this index has reported no later heartbeat.
     BarrierIgnoresMember(usize),
+    FounderPromisesAtOnce,
+    FounderReadsJoins,
     DropReplacedListAtOnce,
     DropUnacknowledgedList,
     VoteAfterGap,
@@ -74,6 +76,8 @@ enum Feature {
     LostMembers,
     /// Both other nodes are removers of node 0, and promise again after its heartbeat has cleared their votes.
     ClearedVote,
+    /// The store is restored to an empty ring, and then to its state before that.
+    TwoRestores,
     EarlierState,
     /// Node 0 can switch to a copy of the store, and answers its former peers.
     SecondStore,
@@ -116,6 +120,15 @@ const NEW_SERVER: Protocol =
     Protocol { initial_count: 1, node_count: 2, promise_mask: 0b11, witness_mask: 0b11, ..OLD_SERVER };
 const TWO_JOINERS: Protocol =
     Protocol { node_count: 3, promise_mask: 0b010, witness_mask: 0b101, ..NEW_SERVER };
+const TWO_RESTORES: Protocol = Protocol {
+    promise_mask: 0b110,
+    witness_mask: 0b001,
+    reset_count: 2,
+    can_wipe: false,
+    can_restore: false,
+    feature: Feature::TwoRestores,
+    ..TWO_JOINERS
+};
 const REMOVER_CHANGE: Protocol = Protocol {
     outage_limits: [4, 4, 0],
     promise_mask: 0b011,
@@ -204,6 +217,7 @@ impl Model for Protocol {
         add_actions(self.witness_mask != 0, &[RecordPurge, ReturnPurge]);
         add_actions(self.can_wipe, &[Wipe]);
         add_actions(self.can_restore, &[SaveSnapshot, RestoreSnapshot]);
+        add_actions(self.feature == Feature::TwoRestores, &[RestoreEmptyRing, RestoreSnapshot]);
         let clears_votes = self.feature == Feature::ClearedVote;
         add_actions(
             self.feature == Feature::LostMembers || clears_votes,
@@ -265,13 +279,14 @@ impl Model for Protocol {
                 |protocol: &Self, state: &State| {
                     let is_lost =
                         state.nodes[..protocol.initial_count].iter().all(|node| node.stage == Stage::Ended);
-                    protocol.witness_mask == 0 || (state.purge == PurgeStage::Returned && is_lost)
+                    protocol.witness_mask >> protocol.initial_count == 0
+                        || (state.purge == PurgeStage::Returned && is_lost)
                 },
             ),
             Property::sometimes("the feature takes effect", |protocol: &Self, state: &State| match protocol
                 .feature
             {
-                Feature::None => state.reset_count == protocol.reset_count,
+                Feature::None | Feature::TwoRestores => state.reset_count == protocol.reset_count,
                 Feature::RemoverChange => state.nodes[0].remover_lists == 0b10,
                 Feature::Departure => state.store.has_departure && state.nodes[0].remover_lists == 0b10,
                 Feature::LostMembers => {
@@ -316,6 +331,11 @@ fn fencing_and_purges_hold_while_an_old_node_serves_without_the_store() {
 fn fencing_and_purges_hold_while_a_joiner_serves_without_the_store() {
     assert_properties(NEW_SERVER);
     assert_properties(TWO_JOINERS);
+}
+
+#[test]
+fn fencing_and_purges_hold_if_nodes_join_between_two_restores() {
+    assert_properties(TWO_RESTORES);
 }
 
 #[test]
@@ -370,6 +390,8 @@ fn each_defect_has_a_counterexample() {
         (Defect::PromisesDirectlyAfterJoin, NEW_SERVER, PURGE),
         (Defect::BarrierIgnoresMember(0), TWO_JOINERS, PURGE),
         (Defect::BarrierIgnoresMember(1), REMOVER_CHANGE, FENCING),
+        (Defect::FounderPromisesAtOnce, TWO_RESTORES, PURGE),
+        (Defect::FounderReadsJoins, TWO_RESTORES, PURGE),
         (Defect::DropReplacedListAtOnce, REMOVER_CHANGE, FENCING),
         (Defect::DropUnacknowledgedList, REMOVER_CHANGE, FENCING),
         (Defect::VoteAfterGap, REMOVER_CHANGE, FENCING),

@@ -40,6 +40,8 @@ pub struct Node {
     /// The time until a heartbeat retires the other lists.
     pub retirement_ticks: u8,
     pub has_unacknowledged_list: bool,
+    /// The first member of an empty ring reads no join, also not its own, for this time.
+    pub founding_ticks: u8,
     /// The bit mask of the nodes whose last join or change of removers preceded its last acknowledged heartbeat.
     pub read_members: u8,
     /// As a remover of node 0: it has had a gap since that node's record last changed.
@@ -110,6 +112,8 @@ pub struct State {
     pub store: Store,
     pub snapshot: Option<Store>,
     pub reset_count: u8,
+    /// The rest of the timeout that began at the last restore.
+    pub restore_ticks: u8,
     pub has_changed_removers: bool,
     pub purge: PurgeStage,
     /// The longest grant for the purged block from a node that has applied the purge since.
@@ -155,7 +159,9 @@ impl Protocol {
             let removers = node.removers.iter_mut();
             let timers =
                 removers.flat_map(|each| each.vote_ticks.iter_mut().chain([&mut each.promise_ticks]));
-            for ticks in timers.chain([&mut node.lease_ticks, &mut node.retirement_ticks]) {
+            for ticks in
+                timers.chain([&mut node.lease_ticks, &mut node.retirement_ticks, &mut node.founding_ticks])
+            {
                 *ticks = ticks.saturating_sub(1);
             }
             node.heartbeat_age = (node.heartbeat_age + 1).min(self.outage_limits[index].max(TIMEOUT));
@@ -182,6 +188,7 @@ impl Protocol {
                 record.silent_ticks = (record.silent_ticks + 1).min(self.get_longest_silence(index));
             }
         }
+        state.restore_ticks = state.restore_ticks.saturating_sub(1);
         state.unpurged_grant_ticks = state.unpurged_grant_ticks.saturating_sub(1);
         if let PurgeStage::Waiting { ticks, .. } = &mut state.purge {
             *ticks = ticks.saturating_sub(1);
@@ -196,7 +203,7 @@ impl Protocol {
     /// Clears what can no longer affect an action or a property, which merges equivalent states.
     pub fn normalize(&self, state: &mut State) {
         if state.reset_count == self.reset_count {
-            state.snapshot = None;
+            (state.snapshot, state.restore_ticks) = (None, 0);
         }
         let is_waiting =
             |index: &usize| state.nodes[*index].remover_lists & !(1 << state.nodes[*index].list_index) != 0;

@@ -23,10 +23,6 @@ use crate::membership::timing::MAX_MEMBER_TIMEOUT;
 use crate::ring::{Generation, MemberState};
 use crate::time::Timestamp;
 
-/// A store error within a silence of this length does not restart the wait for an empty ring, which frequent errors would never let end.
-/// The restore that the wait guards against would have to follow a join, a purge and a snapshot within the same silence.
-const MAX_HARMLESS_SILENCE: Duration = Duration::from_secs(2);
-
 /// A join in flight. If its result is lost or late, the process deletes the record and joins under another incarnation.
 #[derive(Clone, Debug)]
 pub(super) struct JoinAttempt {
@@ -34,14 +30,18 @@ pub(super) struct JoinAttempt {
     pub sent_at: Timestamp,
     pub lease: LeaseKeeper,
     pub reads: ViewReads,
+    /// See [`Joiner::plan_join`]. No member's join counts as read by all before this time.
+    pub founding_end: Timestamp,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Joiner {
     /// `None` until the directory has shown a ring for the node.
     pub view: Option<View>,
-    /// A time after the generation of `view` was created, and after the last restore of the store.
+    /// A time after the generation of `view` was created, and after the last outage of the store.
     found_at: Timestamp,
+    /// A time after the last restore of the store.
+    connected_at: Timestamp,
     /// Whether `view`'s generation may have a record of this process.
     may_have_record: bool,
     /// Whether the last read has shown that the node can join.
@@ -58,6 +58,7 @@ impl Joiner {
             may_have_record: view.is_some(),
             view,
             found_at: now,
+            connected_at: now,
             can_join: false,
             read_at: now,
             next_read_at: now,
@@ -81,8 +82,9 @@ impl Joiner {
     /// Discards what a restore could have invalidated. Unlike a member, a joiner has no record that would show one.
     /// `silence` is the time since the last result before the error.
     pub fn handle_interruption(&mut self, silence: Duration, now: Timestamp) {
-        self.can_join = false;
-        if silence > MAX_HARMLESS_SILENCE {
+        (self.can_join, self.connected_at) = (false, now);
+        // Frequent errors must not keep the wait for an empty ring from ending.
+        if silence > MAX_MEMBER_TIMEOUT {
             self.found_at = now;
         }
         if let Some(view) = &mut self.view {
@@ -205,8 +207,7 @@ impl Joiner {
         }
         let Some(view) = &self.view else { return Phase::Joining };
         let ring = view.cache.get_ring();
-        // An empty ring may be a restored snapshot. If a second restore then hides this node, the wait has given every
-        // node of the later history a gap, so that none of them is a witness.
+        // Without a store error, the wait lets the first member use promises at once; see `plan_join`.
         if ring.version.revision > 0 && ring.members.is_empty() && view.is_store_restorable() {
             Phase::WaitingForOldLeases
         } else if process.own_address.is_excluded() {
@@ -221,6 +222,9 @@ impl Joiner {
     }
 
     /// Returns the join, if the last read has allowed one. Its result has all that an epoch begins with.
+    ///
+    /// An empty ring may be a restored snapshot, and a second restore could hide its new members. They use promises only
+    /// once it has lasted for so long that every node of the later history has had a gap, and so is no witness.
     pub fn plan_join(&mut self, process: &mut Process, now: Timestamp) -> Option<(Transaction, JoinAttempt)> {
         let view = self.view.as_mut().filter(|_| std::mem::take(&mut self.can_join))?;
         let link = process
@@ -259,7 +263,11 @@ impl Joiner {
         transaction.reads.extend(PurgeLog::list_reads(None, &keys));
         process.own_address.clear_checkers();
         self.may_have_record = true;
-        Some((transaction, JoinAttempt { incarnation, sent_at: now, lease, reads }))
+        let founding_end = match view.count_members() == 0 && view.is_store_restorable() {
+            true => self.found_at.max(self.connected_at) + MAX_MEMBER_TIMEOUT,
+            false => Timestamp::ZERO,
+        };
+        Some((transaction, JoinAttempt { incarnation, sent_at: now, lease, reads, founding_end }))
     }
 }
 

@@ -127,6 +127,48 @@ fn purge_outlasts_a_joiner_that_the_second_of_two_restores_hides_at_any_interval
     }
 }
 
+/// The joiners have read the empty ring for 5 s. In their next second without the store, another node joins it and becomes a witness.
+#[test]
+fn purge_outlasts_joiners_whose_wait_for_an_empty_ring_spans_the_first_of_two_restores() {
+    for (joiner_count, interval) in
+        [1, 3].into_iter().flat_map(|count| (2..16).map(move |step| (count, step)))
+    {
+        let mut cluster = Cluster::default().start(1);
+        cluster.complete_purge(0, &create_request(1, true));
+        cluster.access_machine(0).start_leave();
+        cluster.run_for(SECOND * 7);
+        cluster.nodes[0].is_running = false;
+        let (old_snapshot, witness) = (cluster.store.clone(), cluster.add_node("witness"));
+        cluster.run_for(SECOND / 2);
+        cluster.add_nodes(joiner_count);
+        cluster.run_for(SECOND * 5);
+        let set_store_user = |cluster: &mut Cluster, is_witness: bool| {
+            let nodes = cluster.nodes.iter_mut().enumerate();
+            nodes.for_each(|(index, node)| node.reaches_store = (index == witness) == is_witness);
+        };
+        set_store_user(&mut cluster, true);
+        cluster.wait_until(SECOND, |cluster| cluster.nodes[witness].lease.is_some());
+        let now = cluster.now;
+        cluster.access_machine(witness).start_purge(0, create_request(2, true), now);
+        cluster.wait_until(SECOND, |cluster| cluster.get_statistics(witness).is_witness);
+        let current_snapshot = cluster.store.clone();
+        set_store_user(&mut cluster, false);
+        cluster.restore_store(&old_snapshot);
+        cluster.run_for(SECOND * interval / 2);
+        assert_eq!(cluster.read_ring().members.len(), joiner_count);
+        set_store_user(&mut cluster, true);
+        // The witness cannot ask them for their leases.
+        cluster.nodes[witness].reaches_peers = false;
+        cluster.restore_store(&current_snapshot);
+        cluster.run_for(SECOND);
+        cluster.nodes[witness].answers.clear();
+        cluster.complete_purge(witness, &create_request(3, false));
+        cluster.nodes[witness].answers.clear();
+        cluster.complete_purge(witness, &create_request(4, false));
+        assert_eq!(cluster.list_serving_epochs().len(), 1, "{joiner_count} joiners, {interval} half seconds");
+    }
+}
+
 #[test]
 fn remover_does_not_vote_against_a_heartbeat_from_before_its_gap() {
     let mut cluster = Cluster::default().start(2);

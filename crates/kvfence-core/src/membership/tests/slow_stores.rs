@@ -83,7 +83,6 @@ fn first_ring_forms_between_frequent_store_errors() {
 }
 
 #[test]
-#[should_panic(expected = "no ring has formed")]
 fn first_ring_forms_between_frequent_reconnections_of_two_seconds() {
     let mut cluster = Cluster::default();
     cluster.add_nodes(3);

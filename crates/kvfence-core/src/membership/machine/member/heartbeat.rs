@@ -116,8 +116,13 @@ impl Member {
         Progress {
             ring_read,
             handed_over: if self.standing.is_outnumbered { ring_read } else { self.handed_over_revision },
-            heartbeat_revision: self.heartbeat_revision,
+            heartbeat_revision: if self.is_founding() { 0 } else { self.heartbeat_revision },
         }
+    }
+
+    /// Whether another history of the store could still have a witness when the last heartbeat was sent.
+    fn is_founding(&self) -> bool {
+        self.schedule.sent_at < self.founding_end
     }
 
     fn choose_state(&self, process: &Process) -> MemberState {
@@ -265,8 +270,10 @@ impl Member {
         self.replaces_oldest_member = self.follows_silent_oldest_member(process, now);
         self.stored_progress = snapshot.progress;
         let progress = self.compute_progress();
-        for each in progress.into_iter().chain([snapshot.progress]) {
-            self.lease.confirm_revision(each.heartbeat_revision);
+        if !self.is_founding() {
+            for each in progress.into_iter().chain([snapshot.progress]) {
+                self.lease.confirm_revision(each.heartbeat_revision);
+            }
         }
         let has_all_heartbeats =
             reads.view.heartbeats == HeartbeatSelection::All && self.view.cache.is_current();

@@ -111,6 +111,8 @@ pub(super) struct Member {
     last_sequence: u64,
     /// That of the last acknowledged heartbeat.
     heartbeat_revision: u64,
+    /// See [`JoinAttempt::founding_end`].
+    founding_end: Timestamp,
     standing: Standing,
     schedule: Schedule,
     lease: LeaseKeeper,
@@ -150,7 +152,7 @@ impl Member {
         process: &mut Process,
         now: Timestamp,
     ) -> Option<Self> {
-        let JoinAttempt { incarnation, sent_at, mut lease, reads } = attempt;
+        let JoinAttempt { incarnation, sent_at, mut lease, reads, founding_end } = attempt;
         let generation = view.get_generation();
         view.cache.require_full_read();
         view.monitor.forget_revisions();
@@ -178,6 +180,7 @@ impl Member {
             record,
             last_sequence: 0,
             heartbeat_revision: epoch.revision,
+            founding_end,
             standing: Standing::default(),
             schedule: Schedule {
                 sent_at,
