@@ -31,9 +31,11 @@ pub(super) struct LeaseKeeper {
     renewed_at: Timestamp,
     end_time: Timestamp,
     lists: Vec<RemoverList>,
-    /// For each remover in `lists`, its address and the send time of the last request that it granted.
+    /// For each remover in `lists`, its address and a time before the end of its promises.
     removers: BTreeMap<u64, (Arc<str>, Option<Timestamp>)>,
     next_round_at: Timestamp,
+    /// The earliest time of the next requests for a promise of the whole outage limit.
+    next_long_round_at: Timestamp,
 }
 
 impl LeaseKeeper {
@@ -47,6 +49,7 @@ impl LeaseKeeper {
             lists: vec![RemoverList { removers: None, replacement: None }],
             removers: BTreeMap::new(),
             next_round_at: sent_at,
+            next_long_round_at: sent_at,
         }
     }
 
@@ -111,39 +114,49 @@ impl LeaseKeeper {
     }
 
     /// Returns the promise requests that are due. A node without removers extends its lease in their place.
+    ///
+    /// After a gap it also asks for promises of its whole outage limit, which a remover gives only before it stops.
     pub fn plan_round(&mut self, epoch: Epoch, now: Timestamp) -> Vec<PeerCall> {
         if self.get_round_time().is_none_or(|time| now < time) {
             return Vec::new();
         }
         self.next_round_at = now + self.timing.heartbeat_interval();
         self.extend_by_promises(now);
-        let duration = self.timing.member_timeout;
-        let build_call = |(&remover, (address, _)): (&u64, &(Arc<str>, _))| {
-            let request = PeerRequest::Promise { remover, epoch, duration };
-            PeerCall { address: address.clone(), request, sent_at: now }
+        let mut durations = vec![self.timing.member_timeout];
+        if now >= self.get_gap_time().max(self.next_long_round_at)
+            && self.timing.outage_limit > MAX_MEMBER_TIMEOUT
+        {
+            self.next_long_round_at = now + self.timing.member_timeout / 2;
+            durations.push(self.timing.outage_limit);
+        }
+        let build_calls = |duration| {
+            self.removers.iter().map(move |(&remover, (address, _))| {
+                let request = PeerRequest::Promise { remover, epoch, duration };
+                PeerCall { address: address.clone(), request, sent_at: now }
+            })
         };
-        self.removers.iter().map(build_call).collect()
+        durations.into_iter().flat_map(build_calls).collect()
     }
 
-    /// Records a promise that was requested at `sent_at`.
-    pub fn record_promise(&mut self, remover: u64, sent_at: Timestamp, now: Timestamp) {
-        if let Some((_, promise_time)) = self.removers.get_mut(&remover) {
-            *promise_time = Some(sent_at).max(*promise_time);
+    /// Records a promise that lasts at least until `end_time`.
+    pub fn record_promise(&mut self, remover: u64, end_time: Timestamp, now: Timestamp) {
+        if let Some((_, promise_end)) = self.removers.get_mut(&remover) {
+            *promise_end = Some(end_time).max(*promise_end);
             self.extend_by_promises(now);
         }
     }
 
     fn extend_by_promises(&mut self, now: Timestamp) {
         assert!(now < self.end_time, "a lease that has ended is not renewed");
+        let longest_end = now + subtract_drift_margin(self.timing.member_timeout);
         let find_time = |list: &RemoverList| match list.removers.as_deref()? {
             // Nobody can vote. A store that cannot be restored removes such a record without a vote instead.
-            [] => self.is_store_restorable.then_some(now),
+            [] => self.is_store_restorable.then_some(longest_end),
             removers => find_quorum_time(removers, |remover| self.removers.get(&remover)?.1),
         };
         if let Some(quorum_time) = self.lists.iter().map(find_time).min().flatten() {
             let limit = self.renewed_at + subtract_drift_margin(self.timing.outage_limit);
-            let end_time = quorum_time + subtract_drift_margin(self.timing.member_timeout);
-            self.end_time = self.end_time.max(end_time.min(limit));
+            self.end_time = self.end_time.max(quorum_time.min(longest_end).min(limit));
         }
     }
 }

@@ -67,7 +67,8 @@ pub(super) struct Removal {
 
 /// The timers of the records whose heartbeats this node reads, and of all lost records.
 ///
-/// A member's timer never spans an error of the store, which could be a restore that has undone later heartbeats.
+/// An error of the store could be a restore that has undone later heartbeats. It restarts a member's timer, and only
+/// a much longer one spans it.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Monitor {
     peers: BTreeMap<u64, Peer>,
@@ -281,6 +282,13 @@ impl Monitor {
             let has_stopped = peer.lease.has_stopped(timeout, now);
             let step = SilentRecord { cache, record, silence, has_stopped, nonce: nonce ^ incarnation };
             if silence < compute_removal_silence(timeout) {
+                let vote = peer.heartbeat.as_ref().zip(voter.as_mut()).and_then(|(heartbeat, voter)| {
+                    step.plan_vote_across_errors(heartbeat, peer.unchanged_since, voter, now)
+                });
+                if vote.is_some() {
+                    removals.extend(vote);
+                    continue;
+                }
                 // A lost record stays listed for its outage limit, which must outlast a heartbeat that a restore has undone.
                 let is_due = peer.is_long_unchanged(timeout, now)
                     && has_stopped
@@ -332,43 +340,88 @@ impl SilentRecord<'_> {
         voter: Option<&mut Voter<'_>>,
         now: Timestamp,
     ) -> Option<Removal> {
-        let (registration, Heartbeat { sequence, removers, votes, .. }) =
-            (self.record.registration, &heartbeat.value);
-        let is_store_restorable = self.cache.get_settings().stage != Stage::Complete;
-        if self.silence >= registration.outage_limit || (removers.is_empty() && !is_store_restorable) {
+        let (registration, Heartbeat { removers, votes, .. }) = (self.record.registration, &heartbeat.value);
+        if self.silence >= registration.outage_limit || (removers.is_empty() && !self.is_store_restorable()) {
             return Some(self.build_deletion(Some(heartbeat)));
         }
-        let write_revision = get_write_revision(heartbeat);
-        // Across a gap, a restore may have brought back a list that the node no longer asks for promises.
-        let is_list_in_use = !is_store_restorable
-            || voter.as_ref().is_some_and(|voter| voter.run.contains_revision(write_revision));
+        let is_list_in_use = self.is_list_in_use(heartbeat, voter.as_deref());
         let has_voted = |remover: &&u64| votes.contains(remover) || self.cache.has_final_vote(**remover);
         let missing_count =
             get_vote_quorum(removers.len()).saturating_sub(removers.iter().filter(has_voted).count());
         if is_list_in_use && missing_count == 0 {
             return Some(self.build_deletion(Some(heartbeat)));
         }
-        if let Some(voter) = voter.filter(|_| is_list_in_use)
-            && removers.contains(&voter.incarnation)
-            && !votes.contains(&voter.incarnation)
-            && voter.ledger.cast_vote(registration.incarnation, *sequence, registration.outage_limit, now)
-        {
-            if missing_count == 1 {
-                return Some(self.build_deletion(Some(heartbeat)));
-            }
-            let votes = [votes.as_slice(), &[voter.incarnation]].concat();
-            let voted = Heartbeat { votes, write_revision: Some(write_revision), ..heartbeat.value.clone() };
-            let (conditions, writes) =
-                (vec![heartbeat.require_unchanged()], vec![put_value(heartbeat.entry.key.clone(), &voted)]);
-            return Some(Removal {
-                transaction: Transaction { conditions, writes, reads: Vec::new() },
-                is_deletion: false,
-            });
+        let voter = voter.filter(|_| is_list_in_use);
+        if let Some(vote) = voter.and_then(|voter| self.plan_vote(heartbeat, missing_count, voter, now)) {
+            return Some(vote);
         }
         (!self.record.is_lost
             && self.has_stopped
             && self.silence >= self.cache.find_longest_member_timeout() * 4 / 3)
             .then(|| self.build_move_to_lost(heartbeat))
+    }
+
+    fn is_store_restorable(&self) -> bool {
+        self.cache.get_settings().stage != Stage::Complete
+    }
+
+    /// Across a gap, a restore may have brought back a list that the node no longer asks for promises.
+    fn is_list_in_use(&self, heartbeat: &Stored<Heartbeat>, voter: Option<&Voter<'_>>) -> bool {
+        !self.is_store_restorable()
+            || voter.is_some_and(|voter| voter.run.contains_revision(get_write_revision(heartbeat)))
+    }
+
+    /// Returns a vote that needs no time without store errors.
+    ///
+    /// A restore can only have undone heartbeats between two of the voter's own, which are under a timeout apart. The first
+    /// of them fell into a lease from `heartbeat` or from promises, and the last one's lease ends a timeout later. A
+    /// stopped remover has not waited that long after its promises, so it does not count.
+    fn plan_vote_across_errors(
+        &self,
+        heartbeat: &Stored<Heartbeat>,
+        unchanged_since: Timestamp,
+        voter: &mut Voter<'_>,
+        now: Timestamp,
+    ) -> Option<Removal> {
+        let Heartbeat { removers, votes, .. } = &heartbeat.value;
+        let silence = compute_removal_silence(self.cache.find_longest_member_timeout());
+        let promise_end = voter.ledger.find_promise_end(self.record.registration.incarnation);
+        let lease_end = (unchanged_since + silence).max(promise_end.unwrap_or_default());
+        if now < lease_end + silence * 2 || !self.is_list_in_use(heartbeat, Some(voter)) {
+            return None;
+        }
+        let vote_count = removers.iter().filter(|remover| votes.contains(remover)).count();
+        self.plan_vote(heartbeat, get_vote_quorum(removers.len()).saturating_sub(vote_count), voter, now)
+    }
+
+    /// Returns the voter's vote, or the deletion if it is the only one of `missing_count`.
+    fn plan_vote(
+        &self,
+        heartbeat: &Stored<Heartbeat>,
+        missing_count: usize,
+        voter: &mut Voter<'_>,
+        now: Timestamp,
+    ) -> Option<Removal> {
+        let (registration, Heartbeat { sequence, removers, votes, .. }) =
+            (self.record.registration, &heartbeat.value);
+        if !removers.contains(&voter.incarnation)
+            || votes.contains(&voter.incarnation)
+            || !voter.ledger.cast_vote(registration.incarnation, *sequence, registration.outage_limit, now)
+        {
+            return None;
+        }
+        if missing_count == 1 {
+            return Some(self.build_deletion(Some(heartbeat)));
+        }
+        let votes = [votes.as_slice(), &[voter.incarnation]].concat();
+        let write_revision = Some(get_write_revision(heartbeat));
+        let voted = Heartbeat { votes, write_revision, ..heartbeat.value.clone() };
+        let (conditions, writes) =
+            (vec![heartbeat.require_unchanged()], vec![put_value(heartbeat.entry.key.clone(), &voted)]);
+        Some(Removal {
+            transaction: Transaction { conditions, writes, reads: Vec::new() },
+            is_deletion: false,
+        })
     }
 
     fn build_deletion(&self, heartbeat: Option<&Stored<Heartbeat>>) -> Removal {

@@ -50,7 +50,7 @@ pub enum PeerRequest {
         remover: u64,
         /// The sender's epoch.
         epoch: Epoch,
-        /// The length of the promise, from its receipt.
+        /// The length of the promise, from its receipt. Only a remover that stops in an outage gives one of over 6 s.
         duration: Duration,
     },
     /// Tests that a member's address leads to it. It is sent on a new connection, because a firewall may

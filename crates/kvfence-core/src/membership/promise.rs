@@ -10,13 +10,16 @@ use super::timing::MAX_MEMBER_TIMEOUT;
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::time::Timestamp;
 
+/// [`PromiseLedger::find_promise_end`] has a promise for this long after its end.
+const PROMISE_RETENTION: Duration = MAX_MEMBER_TIMEOUT.saturating_mul(3);
+
 /// Returns the number of votes that remove a node with `remover_count` removers: a majority of them. Promises from half of
 /// them then prevent that, so both quorums survive the loss of any minority of the node and its removers together.
 pub fn get_vote_quorum(remover_count: usize) -> usize {
     remover_count / 2 + 1
 }
 
-/// Returns the latest time since which a promise quorum of `removers` has promised.
+/// Returns the latest time until which a promise quorum of `removers` has promised.
 pub fn find_quorum_time(
     removers: &[u64],
     get_promise_time: impl Fn(u64) -> Option<Timestamp>,
@@ -49,18 +52,22 @@ pub(super) struct PromiseLedger {
 }
 
 impl PromiseLedger {
-    /// Returns whether the process promises to cast no vote against `incarnation` for `duration`.
+    /// Returns whether the process promises to cast no vote against `incarnation` for `duration`. The caller limits that.
     pub fn grant_promise(&mut self, incarnation: u64, duration: Duration, now: Timestamp) -> bool {
-        self.promise_ends.retain(|_, end| now < *end);
+        self.promise_ends.retain(|_, end| now < *end + PROMISE_RETENTION);
         let is_granted = !self.is_closed
             && !self.votes.contains_key(&incarnation)
-            && duration <= MAX_MEMBER_TIMEOUT
             && self.promise_ends.len() < MAX_MEMBER_COUNT;
         if is_granted {
             let end = self.promise_ends.entry(incarnation).or_default();
             *end = (now + duration).max(*end);
         }
         is_granted
+    }
+
+    /// Returns the end of the last promise to `incarnation`, if that is recent.
+    pub fn find_promise_end(&self, incarnation: u64) -> Option<Timestamp> {
+        self.promise_ends.get(&incarnation).copied()
     }
 
     /// Returns whether the process may send a vote against the heartbeat `sequence` of `incarnation`, whose record has

@@ -22,6 +22,8 @@ pub enum Action {
     ForgetVote(usize),
     /// The node with this index deletes the record of node 0, which has both votes.
     RemoveByVotes(usize),
+    /// The node with this index, one of those two, votes by the timer that spans restores. The second vote deletes the record.
+    VoteAcrossErrors(usize),
     /// Node 1 stops, and its tombstone counts as its vote against node 0.
     Depart,
     /// Node 2 removes node 0 with that vote.
@@ -74,6 +76,7 @@ impl Protocol {
                     .take_if(|record| record.votes == 0b11 && record.silent_ticks >= TIMEOUT)?;
                 state.nodes[0].is_removed = true;
             }
+            Action::VoteAcrossErrors(index) => self.vote_across_errors(state, index)?,
             Action::Depart => self.depart(state)?,
             Action::RemoveAfterDeparture => self.remove_after_departure(state)?,
             // Its timer may span a restore, so the model allows the step after any silence.
@@ -292,6 +295,9 @@ impl Protocol {
         for (_, remover) in node.removers.iter_mut().enumerate().filter(|(list, _)| lists & 1 << list != 0) {
             require(!remover.has_voted || self.has_defect(Defect::PromiseAfterVote))?;
             remover.promise_ticks = TIMEOUT;
+            if self.feature == Feature::VoteAcrossErrors && index == 0 {
+                remover.error_vote_ticks = 3 * TIMEOUT;
+            }
         }
         let used_ticks = if self.has_defect(Defect::ServePastOutageLimit) { 0 } else { node.heartbeat_age };
         let lease_ticks = TIMEOUT.min(self.outage_limits[index] - used_ticks);
@@ -311,6 +317,18 @@ impl Protocol {
         (remover.has_voted, remover.vote_ticks) = (true, None);
         record.votes |= 1 << list_index;
         record.cleared_votes &= !(1 << list_index);
+        Some(())
+    }
+
+    fn vote_across_errors(&self, state: &mut State, index: usize) -> Option<()> {
+        self.send_heartbeat(state, index)?;
+        require(!state.nodes[index].has_gap_as_remover || self.has_defect(Defect::VoteAfterGap))?;
+        let (record, remover) = (state.store.records[0].as_mut()?, &mut state.nodes[0].removers[index - 1]);
+        let timeout_count = if self.has_defect(Defect::ErrorVoteAfterOneTimeout) { 1 } else { 3 };
+        require(record.unchanged_ticks >= timeout_count * TIMEOUT && remover.promise_ticks == 0)?;
+        require(remover.error_vote_ticks == 0 || self.has_defect(Defect::ErrorVoteAfterPromise))?;
+        (remover.has_voted, record.votes) = (true, record.votes | 1 << (index - 1));
+        state.nodes[0].is_removed |= state.store.records[0].take_if(|record| record.votes == 0b11).is_some();
         Some(())
     }
 
@@ -345,7 +363,8 @@ impl Protocol {
 
     fn remove_record(&self, state: &mut State, index: usize) -> Option<()> {
         let record = state.store.records[index].take()?;
-        let quorum = if self.feature == Feature::LostMembers && index == 0 { 2 } else { 1 };
+        let has_two_removers = matches!(self.feature, Feature::LostMembers | Feature::VoteAcrossErrors);
+        let quorum = if has_two_removers && index == 0 { 2 } else { 1 };
         let has_votes =
             record.votes.count_ones() >= quorum && (self.feature != Feature::ClearedVote || index > 0);
         let mut limits = (0..NODE_COUNT).map(|other| self.get_longest_silence(other));

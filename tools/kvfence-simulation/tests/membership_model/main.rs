@@ -39,6 +39,9 @@ enum Defect {
     VoteAfterGap,
     VoteDuringPromise,
     PromiseAfterVote,
+    ErrorVoteAfterOneTimeout,
+    /// A vote across errors waits only for the end of the promise.
+    ErrorVoteAfterPromise,
     ForgetStoredVote,
     ForgetVoteAtOnce,
     DepartDuringPromise,
@@ -76,6 +79,8 @@ enum Feature {
     LostMembers,
     /// Both other nodes are removers of node 0, and promise again after its heartbeat has cleared their votes.
     ClearedVote,
+    /// They also vote after three timeouts that span a restore.
+    VoteAcrossErrors,
     /// The store is restored to an empty ring, and then to its state before that.
     TwoRestores,
     EarlierState,
@@ -145,6 +150,11 @@ const CLEARED_VOTE: Protocol = Protocol {
     feature: Feature::ClearedVote,
     ..DEPARTURE
 };
+const VOTE_ACROSS_ERRORS: Protocol = Protocol {
+    outage_limits: [5 * TIMEOUT, 0, DEFAULT_OUTAGE_LIMIT],
+    feature: Feature::VoteAcrossErrors,
+    ..CLEARED_VOTE
+};
 const LOST_MEMBERS: Protocol =
     Protocol { feature: Feature::LostMembers, witness_mask: 0b100, can_wipe: false, ..OLD_SERVER };
 const EARLIER_STATE: Protocol = Protocol { feature: Feature::EarlierState, ..OLD_SERVER };
@@ -173,7 +183,10 @@ impl Protocol {
 
     /// Whether nodes 1 and 2 are the removers of node 0, with their own heartbeats and gaps.
     fn has_real_removers(&self) -> bool {
-        matches!(self.feature, Feature::RemoverChange | Feature::Departure | Feature::ClearedVote)
+        matches!(
+            self.feature,
+            Feature::RemoverChange | Feature::Departure | Feature::ClearedVote | Feature::VoteAcrossErrors
+        )
     }
 
     fn get_lease_ticks(&self, index: usize) -> u8 {
@@ -219,13 +232,15 @@ impl Model for Protocol {
         add_actions(self.can_restore, &[SaveSnapshot, RestoreSnapshot]);
         add_actions(self.feature == Feature::TwoRestores, &[RestoreEmptyRing, RestoreSnapshot]);
         let clears_votes = self.feature == Feature::ClearedVote;
+        let spans_errors = self.feature == Feature::VoteAcrossErrors;
+        add_actions(spans_errors, &[VoteAcrossErrors(1), VoteAcrossErrors(2)]);
         add_actions(
-            self.feature == Feature::LostMembers || clears_votes,
+            self.feature == Feature::LostMembers || clears_votes || spans_errors,
             &[RenewBySecondRemover, VoteAsSecondRemover],
         );
         add_actions(clears_votes, &[ForgetVote(1), ForgetVote(2), RemoveByVotes(1), RemoveByVotes(2)]);
         add_actions(
-            self.has_real_removers() && !clears_votes,
+            self.has_real_removers() && !clears_votes && !spans_errors,
             &[false, true].map(|is_reply_lost| ChangeRemovers { is_reply_lost }),
         );
         add_actions(self.feature == Feature::Departure, &[Depart, RemoveAfterDeparture]);
@@ -297,6 +312,9 @@ impl Model for Protocol {
                     state.store.records[0].is_some_and(|record| record.cleared_votes & 1 != 0)
                         && state.nodes[0].removers[0].promise_ticks > 0
                 }
+                Feature::VoteAcrossErrors => {
+                    state.store.records[0].is_some_and(|record| record.votes != 0 && record.silent_ticks == 0)
+                }
                 Feature::SecondStore => state.store.has_sighting && state.reset_count == 1,
                 Feature::EarlierState => state.is_state_after_purge.is_some() && state.client_epochs > 0b100,
             }),
@@ -354,6 +372,11 @@ fn fencing_holds_if_a_remover_promises_again_after_a_cleared_vote() {
 }
 
 #[test]
+fn fencing_holds_if_removers_vote_between_frequent_store_errors() {
+    assert_properties(VOTE_ACROSS_ERRORS);
+}
+
+#[test]
 fn fencing_and_purges_hold_with_lost_members() {
     assert_properties(LOST_MEMBERS);
 }
@@ -397,6 +420,9 @@ fn each_defect_has_a_counterexample() {
         (Defect::VoteAfterGap, REMOVER_CHANGE, FENCING),
         (Defect::VoteDuringPromise, NEW_SERVER, FENCING),
         (Defect::PromiseAfterVote, LOST_MEMBERS, FENCING),
+        (Defect::ErrorVoteAfterOneTimeout, VOTE_ACROSS_ERRORS, FENCING),
+        (Defect::ErrorVoteAfterPromise, VOTE_ACROSS_ERRORS, FENCING),
+        (Defect::VoteAfterGap, VOTE_ACROSS_ERRORS, FENCING),
         (Defect::ForgetStoredVote, CLEARED_VOTE, FENCING),
         (Defect::ForgetVoteAtOnce, CLEARED_VOTE, FENCING),
         (Defect::DepartDuringPromise, DEPARTURE, FENCING),

@@ -1,6 +1,6 @@
 //! The model's state, and the passage of time.
 
-use crate::{DEFAULT_OUTAGE_LIMIT, Defect, NODE_COUNT, Protocol, TIMEOUT};
+use crate::{DEFAULT_OUTAGE_LIMIT, Defect, Feature, NODE_COUNT, Protocol, TIMEOUT};
 
 /// In [`Node::remover_lists`]: the empty list from before the join, which no promise satisfies.
 pub const EMPTY_LIST: u8 = 0b100;
@@ -17,6 +17,8 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Remover {
     pub promise_ticks: u8,
+    /// The time until it may vote although store errors restart its timer.
+    pub error_vote_ticks: u8,
     pub has_voted: bool,
     /// Set once it has read a heartbeat that has cleared its vote: the time until it may promise again.
     pub vote_ticks: Option<u8>,
@@ -58,6 +60,8 @@ pub struct Record {
     pub is_lost: bool,
     /// An upper bound of every peer's timer for this value.
     pub silent_ticks: u8,
+    /// The same for the timer that spans restores.
+    pub unchanged_ticks: u8,
     /// Whether the node has had a later heartbeat acknowledged, which only a snapshot can lack.
     pub is_outdated: bool,
     pub reports_purge: bool,
@@ -157,8 +161,9 @@ impl Protocol {
         for index in 0..NODE_COUNT {
             let node = &mut state.nodes[index];
             let removers = node.removers.iter_mut();
-            let timers =
-                removers.flat_map(|each| each.vote_ticks.iter_mut().chain([&mut each.promise_ticks]));
+            let timers = removers.flat_map(|each| {
+                each.vote_ticks.iter_mut().chain([&mut each.promise_ticks, &mut each.error_vote_ticks])
+            });
             for ticks in
                 timers.chain([&mut node.lease_ticks, &mut node.retirement_ticks, &mut node.founding_ticks])
             {
@@ -187,6 +192,11 @@ impl Protocol {
                 let Some(record) = record else { continue };
                 record.silent_ticks = (record.silent_ticks + 1).min(self.get_longest_silence(index));
             }
+        }
+        let stores = state.snapshot.iter_mut().chain([&mut state.store]);
+        let records = stores.filter_map(|store| store.records[0].as_mut());
+        for record in records.filter(|_| self.feature == Feature::VoteAcrossErrors) {
+            record.unchanged_ticks = (record.unchanged_ticks + 1).min(3 * TIMEOUT);
         }
         state.restore_ticks = state.restore_ticks.saturating_sub(1);
         state.unpurged_grant_ticks = state.unpurged_grant_ticks.saturating_sub(1);

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use super::process::Goal;
 use super::{Machine, Role};
 use crate::membership::interface::Output;
 use crate::membership::peer::{PeerCall, PeerReply, PeerRequest};
+use crate::membership::timing::MAX_MEMBER_TIMEOUT;
 use crate::time::Timestamp;
 
 impl Machine {
@@ -12,7 +14,10 @@ impl Machine {
     pub fn handle_peer_request(&mut self, request: &PeerRequest, now: Timestamp) -> PeerReply {
         let generation = self.get_view().map(|view| view.get_generation());
         let shares_outage = matches!(*request, PeerRequest::Promise { epoch, duration, .. }
-            if self.shares_outage(epoch.incarnation, duration, now));
+        if match duration <= MAX_MEMBER_TIMEOUT {
+            true => self.shares_outage(epoch.incarnation, duration, now),
+            false => self.stops_in_outage(duration, now),
+        });
         let process = &mut self.process;
         match *request {
             PeerRequest::Promise { remover, epoch, duration } => {
@@ -88,6 +93,29 @@ impl Machine {
             || self.store.resumed_at.is_some_and(|time| now < time + timing.member_timeout)
             // An outage can last longer for the requester.
             || self.get_view().zip(self.store.recovery_revision).is_some_and(|(view, revision)| view.monitor.is_silent_since(incarnation, revision))
+            || self.promises_to_half_of_ring(incarnation, now)
+    }
+
+    /// Whether `incarnation` is one of several silent members with a running promise, and those are half of this node and
+    /// its predecessors. So an interruption that they have shared with this node has not ended for them.
+    fn promises_to_half_of_ring(&self, incarnation: u64, now: Timestamp) -> bool {
+        let Some(view) = self.get_view() else { return false };
+        let silence = self.process.config.timing.max_regular_silence();
+        let is_in_outage = |each: u64| {
+            self.process.ledger.find_promise_end(each) > Some(now)
+                && view.monitor.is_silent(each, silence, now)
+        };
+        let predecessors = &view.neighbors.predecessors;
+        let count = predecessors.iter().filter(|member| is_in_outage(member.epoch.incarnation)).count();
+        is_in_outage(incarnation) && count > 1 && count * 2 > predecessors.len()
+    }
+
+    /// Whether this node gives a promise of `duration` that outlasts its process. Without the store, the requester cannot
+    /// replace it as a remover.
+    fn stops_in_outage(&self, duration: Duration, now: Timestamp) -> bool {
+        self.process.goal != Goal::Serve
+            && now > self.process.heartbeat_at + self.process.config.timing.member_timeout
+            && self.get_view().is_some_and(|view| duration <= view.cache.get_settings().longest_outage_limit)
     }
 
     fn describe_lease(&self, now: Timestamp) -> PeerReply {

@@ -60,7 +60,6 @@ fn joiner_survives_an_outage_directly_after_its_registration() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn member_of_two_survives_an_outage_directly_after_the_other_has_begun_to_stop() {
     let mut cluster = Cluster::default().start(2);
     cluster.access_machine(1).start_drain();
@@ -70,7 +69,40 @@ fn member_of_two_survives_an_outage_directly_after_the_other_has_begun_to_stop()
     assert!(cluster.nodes[0].lease.is_some());
     cluster.nodes[1].is_running = false;
     cluster.run_for(SECOND * 10);
-    assert!(cluster.nodes[0].lease.is_some(), "known issue: the stopped node is still the only remover");
+    assert!(cluster.nodes[0].lease.is_some());
+}
+
+#[test]
+fn last_node_serves_until_its_outage_limit_after_all_others_have_stopped_in_the_outage() {
+    let mut cluster = Cluster::default().start(5);
+    cluster.set_store_reachable(false);
+    cluster.run_for(SECOND * 10);
+    (1..5).for_each(|index| cluster.access_machine(index).start_drain());
+    cluster.run_for(SECOND * 6);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.is_running = false);
+    for _ in 0..250 {
+        cluster.run_for(SECOND);
+        let grant = cluster.nodes[0].lease.unwrap().check(cluster.now).unwrap();
+        assert!(grant.remaining < MAX_MEMBER_TIMEOUT, "{grant:?}");
+    }
+    cluster.run_for(SECOND * 10);
+    assert_eq!(cluster.nodes[0].lease, None);
+}
+
+#[test]
+fn remover_that_leaves_after_the_outage_keeps_its_long_promise() {
+    let mut cluster = Cluster::default().start(3);
+    let epoch = cluster.nodes[0].lease.unwrap().epoch;
+    cluster.set_store_reachable(false);
+    cluster.access_machine(1).start_drain();
+    cluster.run_for(SECOND * 12);
+    cluster.nodes[0].reaches_peers = false;
+    cluster.nodes[0].is_reachable = false;
+    cluster.nodes[1..].iter_mut().for_each(|node| node.reaches_store = true);
+    cluster.access_machine(1).start_leave();
+    cluster.run_for(SECOND * 60);
+    assert!(cluster.nodes[1].machine.has_left() && cluster.list_serving_epochs().contains(&epoch));
+    assert_eq!(cluster.read_ring().lost_epochs, [epoch]);
 }
 
 #[test]

@@ -38,14 +38,19 @@ fn nodes_keep_their_epochs_however_many_get_the_store_back_first() {
 }
 
 #[test]
-#[should_panic(expected = "half of the ring was removed")]
 fn half_of_the_ring_keeps_its_epochs_without_the_store_after_a_short_outage() {
-    let mut cluster = Cluster::default().start(6);
-    cluster.set_store_reachable(false);
-    cluster.run_for(SECOND * 2);
-    set_store_reachable(&mut cluster, 0..3, true);
-    cluster.run_for(SECOND * 30);
-    assert_eq!(cluster.read_ring().members.len(), 6, "half of the ring was removed");
+    for node_count in [4, 6, 8] {
+        let mut cluster = Cluster::default().start(node_count);
+        let epochs = cluster.list_serving_epochs();
+        cluster.set_store_reachable(false);
+        cluster.run_for(SECOND * 2);
+        set_store_reachable(&mut cluster, 0..node_count / 2, true);
+        cluster.run_for(SECOND * 30);
+        assert_eq!(cluster.read_ring().members.len(), node_count, "half of the ring was removed");
+        assert_eq!(cluster.list_serving_epochs(), epochs);
+        set_store_reachable(&mut cluster, 1..node_count - 1, true);
+        cluster.wait_until(SECOND * 12, |cluster| cluster.read_ring().members.len() == node_count - 1);
+    }
 }
 
 #[test]

@@ -65,10 +65,42 @@ fn frequent_store_errors_do_not_keep_a_crashed_member_in_the_ring() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn crashed_member_is_removed_and_not_lost_between_frequent_store_errors() {
     let lost_epochs = restart_node_between_store_errors().read_ring().lost_epochs;
-    assert!(lost_epochs.is_empty(), "known issue: a vote needs a member timeout without a store error");
+    assert!(lost_epochs.is_empty());
+}
+
+/// Node 0 serves on promises, gets the store for one heartbeat, and a restore undoes that.
+#[test]
+fn vote_between_frequent_store_errors_outlasts_a_heartbeat_that_a_restore_has_undone() {
+    let mut cluster = Cluster::default().start(2);
+    let epoch = cluster.nodes[0].lease.unwrap().epoch;
+    let run_with_errors = |cluster: &mut Cluster, second_count| {
+        for _ in 0..second_count {
+            cluster.restore_store(&cluster.store.clone());
+            cluster.run_for(SECOND);
+        }
+    };
+    cluster.nodes[0].reaches_store = false;
+    run_with_errors(&mut cluster, 25);
+    (cluster.nodes[0].reaches_peers, cluster.nodes[1].reaches_peers) = (false, false);
+    cluster.nodes[1].is_running = false;
+    let snapshot = cluster.store.clone();
+    cluster.nodes[0].reaches_store = true;
+    cluster.run_for(SECOND * 4);
+    (cluster.nodes[0].reaches_store, cluster.nodes[1].is_running) = (false, true);
+    cluster.restore_store(&snapshot);
+    assert!(cluster.list_serving_epochs().contains(&epoch));
+    for _ in 0..20 {
+        run_with_errors(&mut cluster, 1);
+        let ring = cluster.read_ring();
+        let is_listed = ring.contains_epoch(&epoch) || !ring.lost_epochs.is_empty();
+        assert!(is_listed || !cluster.list_serving_epochs().contains(&epoch));
+    }
+    assert_eq!(
+        (cluster.read_ring().contains_epoch(&epoch), cluster.read_ring().lost_epochs.len()),
+        (false, 0)
+    );
 }
 
 #[test]

@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::joiner::JoinAttempt;
 use super::process::{Goal, Process};
 use super::view::{View, ViewReads};
-use crate::lease::Lease;
+use crate::lease::{Lease, subtract_drift_margin};
 use crate::membership::former_members::{FormerMembers, UnstoredAddresses};
 use crate::membership::interface::{Output, Phase, Statistics};
 use crate::membership::lease_keeper::LeaseKeeper;
@@ -304,8 +304,10 @@ impl Member {
                 self.inherit_completions(ages, process, now)
             }
             (PeerRequest::GetLease { .. }, _) => self.former_members.record_reply(call, &reply),
-            (PeerRequest::Promise { remover, epoch, .. }, PeerReply::Promised) if *epoch == self.epoch => {
-                self.lease.record_promise(*remover, call.sent_at, now);
+            (PeerRequest::Promise { remover, epoch, duration }, PeerReply::Promised)
+                if *epoch == self.epoch =>
+            {
+                self.lease.record_promise(*remover, call.sent_at + subtract_drift_margin(*duration), now);
                 self.publish_lease(process);
             }
             (&PeerRequest::CheckAddress { generation, .. }, PeerReply::GenerationEnded) => {
