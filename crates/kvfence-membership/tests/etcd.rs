@@ -388,7 +388,7 @@ async fn refused_token_is_renewed_on_the_same_connection() {
 async fn token_from_before_a_wipe_is_replaced() {
     let mut etcd = start_with_authentication();
     let url = etcd.get_membership_url();
-    assert_token_is_replaced_after_a_wipe(&mut etcd, &url, 5).await;
+    assert_token_is_replaced_after_a_wipe(&mut etcd, &url, 5, Duration::ZERO).await;
 }
 
 /// The proxy hides the codes of etcd's errors, caches reads, and keeps its clients' connections through the wipe.
@@ -400,10 +400,15 @@ async fn user_authenticates_through_the_grpc_proxy_also_after_a_wipe() {
         std::net::TcpStream::connect(url.trim_start_matches("etcd://")).is_ok()
     })
     .await;
-    assert_token_is_replaced_after_a_wipe(&mut etcd, &url, 10).await;
+    assert_token_is_replaced_after_a_wipe(&mut etcd, &url, 10, Duration::from_millis(200)).await;
 }
 
-async fn assert_token_is_replaced_after_a_wipe(etcd: &mut EtcdCluster, url: &str, max_error_count: u32) {
+async fn assert_token_is_replaced_after_a_wipe(
+    etcd: &mut EtcdCluster,
+    url: &str,
+    max_error_count: u32,
+    retry_delay: Duration,
+) {
     let password_file = tempfile::NamedTempFile::new().unwrap();
     // The token must have a higher Raft index than the new etcd reaches.
     let mut store = connect_as_user(url, password_file.path(), 20);
@@ -416,7 +421,9 @@ async fn assert_token_is_replaced_after_a_wipe(etcd: &mut EtcdCluster, url: &str
     while let Err(error) = store.execute(&build_put("key")).await {
         error_count += 1;
         assert!(error_count < max_error_count, "{error}");
-        sleep(Duration::from_millis(200)).await;
+        if !retry_delay.is_zero() {
+            sleep(retry_delay).await;
+        }
     }
 }
 

@@ -156,17 +156,22 @@ async fn a_purge_fails_while_a_ring_of_an_earlier_release_runs() {
 #[tokio::test]
 async fn a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_with_the_current_one() {
     const GENERATION: Generation = Generation([0xab; 16]);
-    let node = Arc::new_cyclic(|node: &Weak<MockNode>| {
-        let node = node.clone();
-        MockNode::start(move |request| {
-            if matches!(request, Request::Purge(PurgeRequest { ring_version, .. }) if ring_version.generation == GENERATION)
-            {
-                return vec![COMPLETE];
-            }
-            node.upgrade().unwrap().offer_ring(Epoch { generation: GENERATION, ..EPOCH }, true);
-            vec![Reply::Rejected(Rejection::Failed("another generation".into()))]
+    let start_node = || {
+        Arc::new_cyclic(|node: &Weak<MockNode>| {
+            let node = node.clone();
+            MockNode::start(move |request| {
+                if matches!(request, Request::Purge(PurgeRequest { ring_version, .. }) if ring_version.generation == GENERATION)
+                {
+                    return vec![COMPLETE];
+                }
+                node.upgrade().unwrap().offer_ring(Epoch { generation: GENERATION, ..EPOCH }, true);
+                vec![Reply::Rejected(Rejection::Failed("another generation".into()))]
+            })
         })
-    });
+    };
+    let node = start_node();
+    assert_eq!((purge_through(&[&node]).await.unwrap(), count_purges(&node)), (7, 2));
+    let node = start_node();
     let mut call = PurgeCall::new("acme", None, LONG_TIMEOUT);
     call.are_old_nodes_stopped = true;
     assert_eq!(
