@@ -1,5 +1,6 @@
 //! Runs the membership protocol of [`kvfence_core::membership`] over etcd or the embedded coordinator.
 
+mod attempts;
 mod coordinator;
 mod driver;
 mod etcd;

@@ -9,6 +9,7 @@ use kvfence_net::{ClientSecurity, Connection, connect};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::attempts::run_attempts;
 use crate::coordinator::CoordinatorReply;
 use crate::etcd::EtcdClient;
 use crate::options::{MembershipOptions, StoreUrl};
@@ -19,21 +20,16 @@ enum Backend {
     Etcd(Box<EtcdClient>),
 }
 
-/// Selects the timeout of a new connection. A short one finds a store soon after an outage, but never a slow store.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum ConnectState {
-    Unused,
-    /// Each transaction so far has failed.
-    Failing,
-    HasResult,
-}
-
-/// The factors of the connection timeout in [`ConnectState::Failing`]. A coordinator's handshake can take two round trips.
-const SLOW_ETCD_FACTOR: u32 = 3;
-const SLOW_COORDINATOR_FACTOR: u32 = 5;
+/// The numbers of overlapping connection attempts after a failed transaction. A coordinator's handshake can take two round trips.
+const ETCD_ATTEMPT_COUNT: u32 = 3;
+const COORDINATOR_ATTEMPT_COUNT: u32 = 5;
 
 /// Executes transactions on the store that the options name. It connects on demand.
-pub struct StoreClient(Backend, ConnectState);
+pub struct StoreClient {
+    backend: Backend,
+    /// Whether the last transaction has failed. The first failure is reported after one attempt.
+    has_failed: bool,
+}
 
 impl StoreClient {
     /// Creates a client without connecting. Each new connection uses the current value of `security`.
@@ -62,33 +58,30 @@ impl StoreClient {
                 )?))
             }
         };
-        Ok(Self(backend, ConnectState::Unused))
+        Ok(Self { backend, has_failed: false })
     }
 
     /// Sends `transaction` at most once. After an error it may or may not take effect.
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
-        let is_failing = self.1 == ConnectState::Failing;
-        let select_factor = |slow_factor| if is_failing { slow_factor } else { 1 };
-        let result = match &mut self.0 {
+        let select_count = |attempt_count| if self.has_failed { attempt_count } else { 1 };
+        let result = match &mut self.backend {
             Backend::Embedded(client) => {
-                client.execute(transaction, select_factor(SLOW_COORDINATOR_FACTOR)).await
+                client.execute(transaction, select_count(COORDINATOR_ATTEMPT_COUNT)).await
             }
-            Backend::Etcd(client) => client.execute(transaction, select_factor(SLOW_ETCD_FACTOR)).await,
+            Backend::Etcd(client) => client.execute(transaction, select_count(ETCD_ATTEMPT_COUNT)).await,
         };
-        if self.1 != ConnectState::HasResult {
-            self.1 = if result.is_ok() { ConnectState::HasResult } else { ConnectState::Failing };
-        }
+        self.has_failed = result.is_err();
         result
     }
 
     /// Whether the store itself refuses a node with another secret.
     pub(crate) fn checks_secret(&self) -> bool {
-        matches!(self.0, Backend::Embedded(_))
+        matches!(self.backend, Backend::Embedded(_))
     }
 
     /// Returns the number of times that this client had to compact the store's history and could not.
     pub fn count_compaction_failures(&self) -> u64 {
-        match &self.0 {
+        match &self.backend {
             Backend::Embedded(_) => 0,
             Backend::Etcd(client) => client.count_compaction_failures(),
         }
@@ -96,7 +89,7 @@ impl StoreClient {
 
     /// Sets the number of nodes in the ring, with which the interval between compactions grows.
     pub fn set_node_count(&mut self, node_count: usize) {
-        if let Backend::Etcd(client) = &mut self.0 {
+        if let Backend::Etcd(client) = &mut self.backend {
             client.node_count = node_count;
         }
     }
@@ -111,10 +104,10 @@ struct CoordinatorClient {
 }
 
 impl CoordinatorClient {
-    async fn execute(&mut self, transaction: &Transaction, connect_factor: u32) -> Result<TransactionResult> {
+    async fn execute(&mut self, transaction: &Transaction, attempt_count: u32) -> Result<TransactionResult> {
         let Self { address, security, request_timeout, idle } = self;
-        let connect_timeout = *request_timeout * connect_factor;
-        let open_connection = || async {
+        let (address, security) = (&*address, &*security);
+        let open_connection = |connect_timeout| async move {
             let security = security.borrow().clone();
             let connected = timeout(connect_timeout, connect(address, &security)).await.ok();
             connected
@@ -123,12 +116,12 @@ impl CoordinatorClient {
         };
         let mut connection = match idle.take() {
             Some(connection) => connection,
-            None => open_connection().await?,
+            None => run_attempts(attempt_count, *request_timeout, open_connection).await?,
         };
         // No election loses a transaction here.
         let overdue = sleep(extend_timeout(*request_timeout));
-        let reply =
-            wait_for_reply(connection.call(transaction), overdue, open_connection, idle, *request_timeout);
+        let reconnect = || open_connection(*request_timeout);
+        let reply = wait_for_reply(connection.call(transaction), overdue, reconnect, idle, *request_timeout);
         let reply: CoordinatorReply = reply.await.context("the coordinator did not answer")??;
         *idle = Some(connection);
         reply.map_err(|cause| anyhow!("the coordinator refused the transaction: {cause}"))

@@ -145,11 +145,14 @@ async fn new_client_connects_to_a_store_with_slow_replies() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn running_client_reconnects_to_a_store_with_slow_replies() {
-    let coordinator = TestCoordinator::start_new_cluster();
-    let is_connected = connects_slowly("embedded", &coordinator.address, true).await;
-    assert!(is_connected, "known issue: after its first result, a client has only the short timeout");
+    let (etcd, coordinator) = (start_single_member(), TestCoordinator::start_new_cluster());
+    let addresses = etcd.get_addresses();
+    let results = tokio::join!(
+        connects_slowly("etcd", &addresses[0], true),
+        connects_slowly("embedded", &coordinator.address, true)
+    );
+    assert_eq!(results, (true, true));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

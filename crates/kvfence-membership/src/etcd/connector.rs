@@ -44,18 +44,18 @@ impl Connector {
     }
 
     /// Returns the first member that answers while it has a leader. Trying members in sequence would spend a
-    /// whole timeout on a paused one. `connect_factor` multiplies that timeout.
+    /// whole `connect_timeout` on a paused one.
     pub async fn select_member(
         self: &Arc<Self>,
         failed_target: Option<SocketAddr>,
         member_count: usize,
-        connect_factor: u32,
+        connect_timeout: Duration,
     ) -> Result<(SocketAddr, Channel)> {
         let attempts = self.addresses.iter().cloned().map(|address| {
             let connector = self.clone();
             async move {
                 let attempt = connector.select_target(&address, failed_target, member_count);
-                let result = timeout(connector.request_timeout * connect_factor * 5 / 4, attempt).await;
+                let result = timeout(connect_timeout, attempt).await;
                 let result = result.ok().context("no answer").flatten();
                 result.or_else(|error| bail!("{address}: {}", error.root_cause()))
             }

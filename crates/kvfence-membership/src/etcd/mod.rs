@@ -31,6 +31,7 @@ pub use self::options::{CompactionMode, EtcdOptions};
 use self::session::{Session, describe_status, is_request_error, require_answer};
 use self::wire::{KeyRange, MEMBER_LIST_METHOD, MemberListResponse, TXN_METHOD, TxnResponse};
 
+use crate::attempts::run_attempts;
 use crate::reply::wait_for_reply;
 
 const BACKGROUND_CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -94,9 +95,9 @@ impl EtcdClient {
     pub async fn execute(
         &mut self,
         transaction: &Transaction,
-        connect_factor: u32,
+        attempt_count: u32,
     ) -> Result<TransactionResult> {
-        let session = self.open_session(connect_factor).await?;
+        let session = self.open_session(attempt_count).await?;
         let (call_session, request) = (session.clone(), self.key_space.encode_transaction(transaction));
         let call = async move { call_session.call(TXN_METHOD, request).await };
         let (adaptive_timeout, mut replacement) = (&self.transaction_timeout, None);
@@ -141,10 +142,10 @@ impl EtcdClient {
     }
 
     /// Takes the connection out of `self`, so that any failure leads to a new selection.
-    async fn open_session(&mut self, connect_factor: u32) -> Result<Session> {
+    async fn open_session(&mut self, attempt_count: u32) -> Result<Session> {
         let channel = match self.channel.take() {
             Some(channel) => channel,
-            None => self.select_member(connect_factor).await.map(|member| self.adopt_member(member))?,
+            None => self.select_member(attempt_count).await.map(|member| self.adopt_member(member))?,
         };
         let mut session = Session { channel, token: self.token.clone().flatten() };
         if self.is_reconnected && session.token.is_some() && !accepts_token(&self.connector, &session).await?
@@ -181,10 +182,10 @@ impl EtcdClient {
         Ok((target, session.channel))
     }
 
-    async fn select_member(&self, connect_factor: u32) -> Result<(SocketAddr, Channel)> {
-        self.connector
-            .select_member(self.selected_target, self.voter_count.load(Ordering::Relaxed), connect_factor)
-            .await
+    async fn select_member(&self, attempt_count: u32) -> Result<(SocketAddr, Channel)> {
+        let voter_count = self.voter_count.load(Ordering::Relaxed);
+        let select = |timeout| self.connector.select_member(self.selected_target, voter_count, timeout);
+        run_attempts(attempt_count, self.connector.request_timeout * 5 / 4, select).await
     }
 
     fn adopt_member(&mut self, (target, channel): (SocketAddr, Channel)) -> Channel {
