@@ -22,6 +22,13 @@ pub const PROTOCOL_VERSION: u32 = 3;
 pub const HEADER_BYTES: usize = 32;
 
 const MAGIC: [u8; 4] = *b"KVFN";
+/// The first byte of a TLS connection.
+const TLS_HANDSHAKE_TYPE: u8 = 0x16;
+
+/// Whether a connection that begins with `first_byte` can be that of a node or a client, with or without TLS.
+pub fn may_begin_connection(first_byte: u8) -> bool {
+    first_byte == MAGIC[0] || first_byte == TLS_HANDSHAKE_TYPE
+}
 
 /// Why a frame was refused. The connection cannot continue after any of these.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +36,8 @@ const MAGIC: [u8; 4] = *b"KVFN";
 pub enum FrameError {
     #[error("the frame does not start with the magic bytes KVFN")]
     BadMagic,
+    #[error("the frame does not start with the magic bytes KVFN; the peer may use TLS")]
+    TlsHandshake,
     #[error("the peer uses protocol version {0}; this build uses version {PROTOCOL_VERSION}")]
     VersionMismatch(u32),
     #[error("the frame's {0} checksum does not match")]
@@ -65,7 +74,11 @@ impl Header {
             byte_count => Ok(byte_count),
         };
         if bytes[..4] != MAGIC {
-            return Err(FrameError::BadMagic);
+            return Err(if bytes[0] == TLS_HANDSHAKE_TYPE {
+                FrameError::TlsHandshake
+            } else {
+                FrameError::BadMagic
+            });
         }
         if read_word(28) != compute_crc(&bytes[..28]) {
             return Err(FrameError::ChecksumMismatch("header"));

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kvfence_core::credential::{Claims, Rights, Side, Terms};
-use kvfence_core::frame::FrameError;
+use kvfence_core::frame::{FrameError, may_begin_connection};
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
@@ -194,6 +194,14 @@ async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> R
     configure_socket(&stream)?;
     limit_retransmission_time(&stream);
     limit_same_host_receive_buffer(&stream)?;
+    // TLS would give another protocol the same error as a peer without TLS.
+    let mut first_byte = [0];
+    if security.tls.is_some()
+        && stream.peek(&mut first_byte).await? > 0
+        && !may_begin_connection(first_byte[0])
+    {
+        return Err(FrameError::BadMagic.into());
+    }
     let low_water_mark = LowWaterMark::new(&stream);
     let (reader, writer) = stream.into_split();
     let (reader, arrival_time) = TimestampedReader::new(reader);

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use kvfence_core::frame::FrameError;
 use kvfence_net::NetError;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,7 +29,11 @@ pub(crate) enum ConnectionError {
 impl ConnectionError {
     /// Whether a peer with other TLS settings can have caused the error.
     pub(crate) fn may_be_tls_mismatch(&self) -> bool {
-        matches!(self, Self::Net(error @ (NetError::Tls(_) | NetError::Frame(_))) if !error.is_closed_by_peer())
+        match self {
+            Self::Net(NetError::Frame(error)) => *error != FrameError::BadMagic,
+            Self::Net(error @ NetError::Tls(_)) => !error.is_closed_by_peer(),
+            _ => false,
+        }
     }
 
     /// Returns the cause as one of a fixed set of metric labels.

@@ -482,14 +482,13 @@ async fn client_with_tls_counts_as_refused_and_a_port_probe_does_not() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn http_request_does_not_count_as_a_refused_peer() {
     let node = TestNode::start(2 * MIB).await;
     let mut stream = TcpStream::connect(&node.address).await.unwrap();
     stream.write_all(b"GET / HTTP/1.1\r\nHost: cache\r\nUser-Agent: health-check\r\n\r\n").await.unwrap();
     _ = stream.read_to_end(&mut Vec::new()).await;
     node.wait_until(|_| node.node.state().metrics().connections.get() == 0).await;
-    assert!(!node.node.take_refusal(), "known issue: any bad frame counts as a peer with other TLS settings");
+    assert!(!node.node.take_refusal());
 }
 
 #[tokio::test]
