@@ -121,6 +121,7 @@ impl Driver {
                 self.machine.record_overload(read_clock());
             }
             self.machine.set_handed_over_revision(self.hooks.get_handed_over_revision());
+            self.machine.set_failed_sources(self.hooks.has_failed_sources());
             self.machine.set_claimed_epoch(self.hooks.get_claimed_epoch());
             let is_polled = self.leave_deadline.is_some() || self.hooks.is_making_progress();
             if is_polled {

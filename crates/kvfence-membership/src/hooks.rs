@@ -29,6 +29,11 @@ pub trait NodeHooks: Send + Sync {
     /// Returns the highest `RingVersion::member_revision` under which the current epoch has handed over all of its
     /// blocks and reservations, or 0.
     fn get_handed_over_revision(&self) -> u64;
+
+    /// Returns whether the node cannot get its blocks from most of the members that have some.
+    fn has_failed_sources(&self) -> bool {
+        false
+    }
     /// Returns for how long peers may keep the key of an epoch's disk. With zero, they get none. It is read once.
     fn get_restart_timeout(&self) -> Duration {
         Duration::ZERO

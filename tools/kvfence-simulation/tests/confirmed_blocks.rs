@@ -426,14 +426,13 @@ fn keeps_blocks_in_drain(late_count: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn drain_keeps_its_blocks_while_another_member_serves_on_promises() {
     assert!(keeps_blocks_in_drain(0));
-    assert!(keeps_blocks_in_drain(1), "known issue: the drain waits for that member until its timeout");
+    assert!(keeps_blocks_in_drain(1));
+    assert!(keeps_blocks_in_drain(3));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn drain_keeps_its_blocks_in_an_outage_of_the_store() {
-    assert!(keeps_blocks_in_drain(4), "known issue: the drain waits for the store until its timeout");
+    assert!(keeps_blocks_in_drain(4));
 }

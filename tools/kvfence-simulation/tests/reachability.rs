@@ -60,7 +60,6 @@ fn members_stay_beside_many_joiners_that_reach_only_each_other() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn joiner_becomes_ready_although_one_member_cannot_exchange_blocks_with_it() {
     let mut cluster = Cluster::start(0, Settings { client_count: 0, ..Settings::new(5) });
     let group = cluster.world.add_clients(1, Workload { prompt_count: 200, ..Workload::FEW_BLOCKS });
@@ -71,7 +70,7 @@ fn joiner_becomes_ready_although_one_member_cannot_exchange_blocks_with_it() {
     let joiner = cluster.hosts[index];
     cluster.apply_fault(Fault::Cut(vec![cluster.hosts[0]], vec![joiner], HOUR), SECOND * 120);
     assert_eq!(cluster.count_serving(), 6);
-    assert!(cluster.world.is_ready(joiner), "known issue: a joiner waits for each member's handover");
+    assert!(cluster.world.is_ready(joiner));
 }
 
 /// No node can tell the first one's inbound rule from the second one's outbound rule. `journal/control-plane.md` has the proof.

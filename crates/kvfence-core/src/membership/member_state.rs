@@ -19,17 +19,22 @@ pub(super) struct StepInputs {
     pub is_reachable: bool,
     /// Whether it has yet to import or discard the disk of an earlier epoch.
     pub is_importing: bool,
+    /// Whether it cannot get its blocks from most of the members that have some, or no member reaches it any more.
+    pub is_cut_off: bool,
     pub is_draining: bool,
 }
 
 /// Returns the state that the member must write next, or its current one.
 pub(super) fn find_next_state(inputs: StepInputs) -> MemberState {
-    let StepInputs { state, state_revision, progress, is_reachable, is_importing, is_draining } = inputs;
+    let StepInputs { state, state_revision, progress, is_reachable, is_importing, is_cut_off, is_draining } =
+        inputs;
     match state {
         MemberState::Active if is_draining => MemberState::Transit,
         _ if is_draining => MemberState::Standby,
         MemberState::Standby if is_importing => state,
         MemberState::Standby if is_reachable && progress.ring_read >= state_revision => MemberState::Transit,
+        // The others stop waiting for it, but a rolling restart must not continue with nodes that can take no blocks.
+        MemberState::Transit if is_cut_off => state,
         MemberState::Transit if progress.handed_over >= state_revision => MemberState::Active,
         _ => state,
     }

@@ -147,6 +147,8 @@ fn build_check(member: &Member, checker: u64, now: Timestamp) -> PeerCall {
 pub(super) struct OwnAddress {
     /// The start of the time in which the node was running without overload, had the store and received no check.
     unchecked_since: Timestamp,
+    /// The last check, or the registration if that is later.
+    checked_at: Timestamp,
     /// The last time that the node itself closed a connection which may have been a check.
     refused_at: Timestamp,
     /// The time of the next requests to further members, and their number since `unchecked_since`.
@@ -176,16 +178,24 @@ impl OwnAddress {
     }
 
     /// Forgets the checks of an earlier registration.
-    pub fn clear_checkers(&mut self) {
+    pub fn clear_checkers(&mut self, now: Timestamp) {
+        self.checked_at = now;
         self.checkers.clear();
     }
 
     pub fn record_check(&mut self, checker: u64, now: Timestamp) {
         self.restart_timer(now);
+        self.checked_at = now;
         if self.checkers.len() >= MAX_MEMBER_COUNT {
             self.checkers.pop_first();
         }
         self.checkers.insert(checker);
+    }
+
+    /// Whether the node has `successors`, and has had no check for [`SILENT_INTERVAL_COUNT`] of the longest intervals.
+    pub fn has_lost_checkers(&self, successors: &[Member], now: Timestamp) -> bool {
+        let max_silence = Timing::default().address_check_interval() * SILENT_INTERVAL_COUNT;
+        !successors.is_empty() && now > self.checked_at + max_silence
     }
 
     /// Whether more than half of `successors` have reached the node, or there are none.

@@ -33,6 +33,7 @@ pub struct Offer {
     /// Names the offer in its [`Receipt`]. The sender's epoch uses it once.
     pub id: u64,
     /// The ring in which the receiver is a target of the `blocks`. The receiver decides only under a ring that is no older.
+    /// It is 0 in an overdue drain.
     pub member_revision: u64,
     /// A purge that the sender had applied before it read the `blocks`.
     pub last_purge: PurgePosition,

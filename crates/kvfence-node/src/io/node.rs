@@ -241,6 +241,10 @@ impl NodeHooks for Node {
         self.state.get_handed_over_revision()
     }
 
+    fn has_failed_sources(&self) -> bool {
+        self.state.get_move_progress().has_failed_sources
+    }
+
     fn get_restart_timeout(&self) -> Duration {
         self.state.get_restart_timeout()
     }

@@ -61,8 +61,10 @@ pub struct MoveCounters {
 /// The moves that are still to come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// The node's state in its own ring. A node that is lost or not registered has none.
+    /// The node's state in the last ring that it has read. A node that is lost or not registered has none.
     pub member_state: Option<MemberState>,
+    /// Whether the node takes no blocks. In an overdue drain that does not depend on `member_state`.
+    pub is_standby: bool,
     /// Whether a member takes blocks, or may do so once it has joined.
     pub has_staying_member: bool,
     /// Whether the ring has changed since the last scan, so that the counts below are outdated.
@@ -79,6 +81,8 @@ pub struct Progress {
     pub incoming_count: u64,
     /// Whether another node has offered a block from a drive.
     pub has_disk_offer: bool,
+    /// Whether the node cannot pull from most of the members that have announced blocks.
+    pub has_failed_sources: bool,
     /// Whether the node takes no blocks, and has handed over all that it has.
     pub is_drained: bool,
 }
@@ -119,6 +123,7 @@ impl Handover {
         self.queue_replicas(now);
         let view = self.store.get_ring_view();
         let State { sender, receiver, timers, .. } = &mut *self.state.lock();
+        sender.reroute_copies(timers, now);
         let announcements = sender.poll_announcements(timers, now).into_iter();
         let announcements =
             announcements.map(|(peer, count)| Exchange::announce(self.clone(), peer, count, now));
@@ -201,7 +206,9 @@ impl Handover {
         let is_current =
             completed.targets_version() == view.targets_version() || completed.is_leaving(self.epoch());
         Progress {
-            member_state: view.get_own_state(),
+            member_state: view.stored_state(),
+            is_standby: is_standby[0],
+            has_failed_sources: state.receiver.has_failed_sources(),
             has_staying_member: view.has_staying_member(),
             is_scan_pending: state.sender.is_outdated(&view),
             outgoing_count: state.sender.count_pending_blocks(),
@@ -212,6 +219,13 @@ impl Handover {
             has_disk_offer: state.receiver.has_disk_offer(),
             is_drained: is_standby == [true; 2] && is_current,
         }
+    }
+
+    /// Stops waiting for rings: the node takes no further block, and each target decides by the ring that it has. With
+    /// `planned_end`, idle targets get the blocks that a slow one would not have by then.
+    pub(crate) fn set_drain_overdue(&self, planned_end: Option<Timestamp>) {
+        self.store.withdraw_node();
+        self.state.lock().sender.set_drain_overdue(planned_end);
     }
 
     /// Returns the number of blocks that a drain would lose if it ended at `now`. It scans the memory.

@@ -185,6 +185,7 @@ impl NodeState {
         let sent_bytes = self.metrics.counters.sent_bytes.get();
         let is_link_busy = link_rate.is_some_and(|rate| drain.poll_link_use(sent_bytes, rate, now));
         self.is_link_reserved.store(demand >= 1.0 && is_link_busy, Ordering::Relaxed);
+        self.get_handover().inspect(|handover| drain.expedite_moves(handover, self.is_link_reserved(), now));
         end
     }
 

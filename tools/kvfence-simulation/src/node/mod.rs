@@ -142,6 +142,7 @@ impl Node {
         }
         self.feed_machine(message, context);
         self.machine.set_handed_over_revision(self.state.get_handed_over_revision());
+        self.machine.set_failed_sources(self.state.get_move_progress().has_failed_sources);
         self.machine.set_claimed_epoch(self.state.get_claimed_epoch());
         self.machine.poll(context.network.read_clock(self.host));
         let is_drained = self.apply_outputs(context);

@@ -261,7 +261,7 @@ impl Joiner {
             ViewReads { ring, heartbeats: HeartbeatSelection::Incarnations(BTreeSet::from([incarnation])) };
         transaction.reads = view.list_selectors(&reads);
         transaction.reads.extend(PurgeLog::list_reads(None, &keys));
-        process.own_address.clear_checkers();
+        process.own_address.clear_checkers(now);
         self.may_have_record = true;
         let founding_end = match view.count_members() == 0 && view.is_store_restorable() {
             true => self.found_at.max(self.connected_at) + MAX_MEMBER_TIMEOUT,

@@ -301,6 +301,11 @@ impl Machine {
         }
     }
 
+    /// Records whether the node cannot get its blocks from most of the members that have some. A joiner then stays `Transit`.
+    pub fn set_failed_sources(&mut self, has_failed_sources: bool) {
+        self.process.has_failed_sources = has_failed_sources;
+    }
+
     /// Makes each later epoch deposit a key, which peers keep for at most `timeout`. Zero, the default, deposits none.
     pub fn set_restart_timeout(&mut self, timeout: Duration) {
         self.process.restart_timeout = timeout;

@@ -79,6 +79,8 @@ pub(super) struct Process {
     pub restart_timeout: Duration,
     /// The earlier epoch whose disk the node has yet to import or discard.
     pub claimed_epoch: Option<Epoch>,
+    /// See [`Machine::set_failed_sources`](super::Machine::set_failed_sources).
+    pub has_failed_sources: bool,
     pub directory: Directory,
     pub unstored_addresses: UnstoredAddresses,
     pub rollbacks: RollbackDetector,
@@ -104,6 +106,7 @@ impl Process {
             longest_outage_limit: Duration::ZERO,
             restart_timeout: Duration::ZERO,
             claimed_epoch: None,
+            has_failed_sources: false,
             directory: Directory::default(),
             unstored_addresses: UnstoredAddresses::default(),
             rollbacks: RollbackDetector::default(),

@@ -95,6 +95,27 @@ fn joiner_takes_no_blocks_until_its_checkers_reach_it() {
     cluster.wait_until_active(SECOND * 3);
 }
 
+/// The members report their handover, as they do once a joiner has failed for long. No node leaves, because none reaches another.
+#[test]
+fn joiner_stays_in_transit_while_its_pulls_fail_or_no_member_reaches_it() {
+    for has_failed_sources in [false, true] {
+        let mut cluster = Cluster::default().start(3);
+        cluster.nodes[0].hands_over = false;
+        let joiner = cluster.add_node("joiner");
+        let get_state = |cluster: &Cluster| cluster.get_statistics(joiner).member_state;
+        cluster.wait_until(SECOND * 3, |cluster| get_state(cluster) == Some(MemberState::Transit));
+        cluster.access_machine(joiner).set_failed_sources(has_failed_sources);
+        cluster.nodes.iter_mut().for_each(|node| node.is_reachable = has_failed_sources);
+        cluster.run_for(SECOND * 30);
+        cluster.nodes[0].hands_over = true;
+        cluster.run_for(SECOND * 10);
+        assert_eq!(get_state(&cluster), Some(MemberState::Transit));
+        cluster.access_machine(joiner).set_failed_sources(false);
+        cluster.nodes.iter_mut().for_each(|node| node.is_reachable = true);
+        cluster.wait_until_active(SECOND * 4);
+    }
+}
+
 #[test]
 fn drain_passes_through_transit_and_a_leave_serves_until_its_lease_ends() {
     let mut cluster = Cluster::default().start(3);

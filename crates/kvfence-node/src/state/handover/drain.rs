@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvfence_core::ring::MemberState;
 use kvfence_core::time::Timestamp;
 
-use super::Progress;
+use super::{Handover, Progress};
 
 /// If all members leave, one with blocks waits for this long, because a node that has started may have yet to register.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -66,8 +66,10 @@ impl Drain {
         self.join_deadline =
             (!progress.has_staying_member).then(|| self.join_deadline.unwrap_or(now + JOIN_TIMEOUT));
         let (end, deadline) = match (progress.member_state, self.join_deadline) {
-            _ if progress.is_drained => (DrainEnd::Complete, now),
+            (Some(MemberState::Standby), _) if progress.is_drained => (DrainEnd::Complete, now),
             _ if !has_lease => (DrainEnd::NoLease, now),
+            // Without the membership store, the node would leave its record behind.
+            _ if progress.is_drained => (DrainEnd::Complete, self.deadline),
             (Some(MemberState::Standby), Some(time)) => (DrainEnd::AllMembersLeave, time.min(self.deadline)),
             (Some(MemberState::Standby), None) => (DrainEnd::TimedOut, self.deadline),
             (Some(_), _) => (DrainEnd::NotMarked, self.deadline.max(self.mark_deadline)),
@@ -77,6 +79,14 @@ impl Drain {
         (now >= deadline).then_some(end)
     }
 
+    /// After a member timeout, all members that have the membership store have read the node's state. The moves then wait
+    /// for no further ring. A second transfer of a block costs another one if `is_link_reserved`.
+    pub(crate) fn expedite_moves(&self, handover: &Handover, is_link_reserved: bool, now: Timestamp) {
+        if now >= self.mark_deadline {
+            handover.set_drain_overdue((!is_link_reserved).then_some(self.planned_end));
+        }
+    }
+
     /// Returns the share of the link that the blocks in memory without a receipt need to move in time.
     pub(crate) fn compute_link_demand(
         &self,
@@ -84,7 +94,7 @@ impl Drain {
         link_bytes_per_second: f64,
         now: Timestamp,
     ) -> f64 {
-        if progress.member_state != Some(MemberState::Standby) || !progress.has_staying_member {
+        if !progress.is_standby || !progress.has_staying_member {
             return 0.0;
         }
         let byte_count = self.planned_end.duration_since(now).as_secs_f64() * link_bytes_per_second;

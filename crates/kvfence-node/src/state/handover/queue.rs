@@ -94,6 +94,10 @@ impl EntryQueue {
         self.in_memory.len() + self.on_disk.values().map(|queue| queue.entries.len()).sum::<usize>()
     }
 
+    pub(super) fn count_memory_entries(&self) -> usize {
+        self.in_memory.len()
+    }
+
     pub(super) fn select_part(&mut self, id: Option<DiskQueueId>) -> &mut VecDeque<Entry> {
         match id {
             Some(id) => &mut self.on_disk.entry(id).or_default().entries,

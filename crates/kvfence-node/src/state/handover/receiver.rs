@@ -60,6 +60,8 @@ pub(super) struct Receiver {
     sources: VecDeque<Source>,
     running_count: usize,
     has_disk_offer: bool,
+    /// The members that have made an offer while the node was joining.
+    answered_epochs: HashSet<Epoch>,
 }
 
 impl Receiver {
@@ -99,6 +101,9 @@ impl Receiver {
         now: Timestamp,
     ) -> Vec<(Member, Option<Receipt>)> {
         self.sources.retain(|source| source.is_running || view.find_member(source.member.epoch).is_some());
+        if view.get_own_state() != Some(MemberState::Transit) {
+            self.answered_epochs.clear();
+        }
         if view.get_own_state() > Some(MemberState::Standby) {
             for &epoch in view.leaving_epochs() {
                 if self.find_index(epoch).is_none() {
@@ -120,11 +125,18 @@ impl Receiver {
 
     /// Returns `false` if `sender` has only blocks that it cannot offer yet.
     pub(super) fn handle_offer(&mut self, sender: Epoch, offer: &Offer) -> bool {
+        self.answered_epochs.insert(sender);
         self.has_disk_offer |= offer.blocks.iter().any(|block| block.is_on_disk);
         let Some(source) = self.find_index(sender).map(|index| &mut self.sources[index]) else { return true };
         let has_progress = !offer.blocks.is_empty() || offer.pending_count < source.pending_count;
         (source.pending_count, source.failure_count) = (offer.pending_count, 0);
         has_progress
+    }
+
+    /// Whether more sources fail than members have answered. The fault is then probably this node's.
+    pub(super) fn has_failed_sources(&self) -> bool {
+        let failed = self.sources.iter().filter(|source| source.failure_count >= MAX_FAILURE_COUNT);
+        failed.count() > self.answered_epochs.len()
     }
 
     pub(super) fn has_disk_offer(&self) -> bool {

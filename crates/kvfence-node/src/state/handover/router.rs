@@ -63,25 +63,32 @@ enum Role {
     Excluded { receiver: Option<usize> },
 }
 
+/// The targets that cannot get blocks from this node, sorted.
+#[derive(Default, PartialEq, Eq)]
+pub(super) struct FailedTargets {
+    pub(super) epochs: Vec<Epoch>,
+    /// Those among them that have failed for so long that their joins no longer wait for this node.
+    pub(super) abandoned_epochs: Vec<Epoch>,
+}
+
 /// The default value has no ring.
 #[derive(Default)]
 pub(super) struct Router {
     view: Arc<RingView>,
-    /// The targets that cannot get blocks from this node, sorted.
-    failed_epochs: Vec<Epoch>,
+    failed: FailedTargets,
 }
 
 impl Router {
-    pub(super) fn new(view: Arc<RingView>, failed_epochs: Vec<Epoch>) -> Self {
-        Self { view, failed_epochs }
+    pub(super) fn new(view: Arc<RingView>, failed: FailedTargets) -> Self {
+        Self { view, failed }
     }
 
     pub(super) fn view(&self) -> &RingView {
         &self.view
     }
 
-    pub(super) fn failed_epochs(&self) -> &[Epoch] {
-        &self.failed_epochs
+    pub(super) fn failed_targets(&self) -> &FailedTargets {
+        &self.failed
     }
 
     /// Plans all copies, and removes those that the ring excludes. The blocks of a run stay together, at the rank of
@@ -109,7 +116,9 @@ impl Router {
         group_by_run(&mut copies);
         for (handle, role, ()) in copies {
             let kind = match role {
-                Role::Substitute { first_target } if self.is_in_transit(first_target) => EntryKind::ForJoiner,
+                Role::Substitute { first_target } if self.is_awaited_joiner(first_target) => {
+                    EntryKind::ForJoiner
+                }
                 _ => EntryKind::Substitute,
             };
             self.add_copy(&mut plan, store, Entry::new(handle, kind, None), role);
@@ -175,13 +184,13 @@ impl Router {
         plan.add_entry(Entry { kind, granule_count: granule_count as u16, ..entry }, receiver);
     }
 
-    /// Returns the target that a drain tries if no drive of `receiver` is in use. The first one follows the last.
+    /// Returns the target that a drain tries if `receiver` cannot take a copy. The first one follows the last.
     pub(super) fn find_next_receiver(&self, placement: Placement, receiver: Epoch) -> Option<usize> {
         let get_epoch = |index: usize| self.view.members()[index].epoch;
         let mut targets = self.view.list_targets(placement);
         let position = targets.iter().position(|&index| get_epoch(index) == receiver)?;
         targets.rotate_left(position);
-        targets.into_iter().skip(1).find(|&index| !self.failed_epochs.contains(&get_epoch(index)))
+        targets.into_iter().skip(1).find(|&index| !self.failed.epochs.contains(&get_epoch(index)))
     }
 
     /// Plans a replica on the last target for each copy of which the node is the first one.
@@ -210,13 +219,13 @@ impl Router {
         }
     }
 
-    /// Returns the first target that has not failed, or else the first. Only a drain skips a joiner: one that cannot
-    /// get its blocks must not become ready, or a rolling restart would continue and lose them.
+    /// Returns the first target that has not failed, or else the first. Only a drain skips a joiner at once, so
+    /// that a short fault lets none become ready without its blocks.
     fn choose_receiver(&self, targets: &[usize]) -> Option<usize> {
         let is_draining = self.view.get_own_state() == Some(MemberState::Standby);
         let is_skipped = |index: usize| {
-            self.failed_epochs.contains(&self.view.members()[index].epoch)
-                && (is_draining || !self.is_in_transit(index))
+            self.failed.epochs.contains(&self.view.members()[index].epoch)
+                && (is_draining || !self.is_awaited_joiner(index))
         };
         targets.iter().find(|&&index| !is_skipped(index)).or(targets.first()).copied()
     }
@@ -230,8 +239,9 @@ impl Router {
             })
     }
 
-    fn is_in_transit(&self, index: usize) -> bool {
-        self.view.members()[index].state == MemberState::Transit
+    fn is_awaited_joiner(&self, index: usize) -> bool {
+        let member = &self.view.members()[index];
+        member.state == MemberState::Transit && !self.failed.abandoned_epochs.contains(&member.epoch)
     }
 
     /// A displaced copy needs a receipt under the current targets, because an earlier receiver may have relied on this

@@ -1,5 +1,7 @@
 //! The sender's side: one queue for each target, its offers and their receipts.
 
+mod rerouting;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,9 +11,10 @@ use kvfence_core::ring::{Epoch, Member, MemberState};
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::Confirmation;
 
+use self::rerouting::{DeliveryRate, Rerouting};
 use super::MoveCounters;
 use super::queue::{DiskQueueId, Entry, EntryKind, EntryQueue};
-use super::router::{Plan, RequiredCounts, Router};
+use super::router::{FailedTargets, Plan, RequiredCounts, Router};
 use super::timers::{Timer, TimerTable};
 use crate::state::store::{BlockStore, CopyReceipt, RingView};
 
@@ -28,6 +31,8 @@ const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RUNNING_ANNOUNCEMENTS: usize = 16;
 /// A target has failed after this many failed announcements in a row.
 const MAX_FAILURE_COUNT: u32 = 2;
+/// After this many, which take 30 s, a join no longer waits for this node. Its copies stay on their other targets.
+const MAX_JOINER_FAILURE_COUNT: u32 = 16;
 /// The time between two scans, for each block. It is several times the scan's own, which bounds its share of a core
 /// while the ring keeps changing.
 pub(super) const SCAN_DELAY_PER_BLOCK: Duration = Duration::from_micros(5);
@@ -51,11 +56,18 @@ pub(super) struct Destination {
     queue: EntryQueue,
     offer: Option<OpenOffer>,
     failure_count: u32,
+    rate: DeliveryRate,
 }
 
 impl Destination {
     fn new(member: Member, failure_count: u32) -> Self {
-        Self { member, queue: EntryQueue::default(), offer: None, failure_count }
+        Self {
+            member,
+            queue: EntryQueue::default(),
+            offer: None,
+            failure_count,
+            rate: DeliveryRate::default(),
+        }
     }
 
     fn count_pending_blocks(&self) -> u64 {
@@ -100,6 +112,7 @@ pub(super) struct Sender {
     memory_completed_router: Arc<Router>,
     last_offer_id: u64,
     running_announcement_count: usize,
+    rerouting: Rerouting,
 }
 
 impl Sender {
@@ -124,17 +137,24 @@ impl Sender {
         timers: &mut TimerTable,
         now: Timestamp,
     ) -> Option<Router> {
-        let failed = self.destinations.iter().filter(|(_, destination)| destination.has_failed());
-        let failed_epochs: Vec<_> = failed.map(|(&epoch, _)| epoch).collect();
+        let list_failed = |min_count| {
+            let failed =
+                self.destinations.iter().filter(|(_, destination)| destination.failure_count >= min_count);
+            failed.map(|(&epoch, _)| epoch).collect()
+        };
+        let failed = FailedTargets {
+            epochs: list_failed(MAX_FAILURE_COUNT),
+            abandoned_epochs: list_failed(MAX_JOINER_FAILURE_COUNT),
+        };
         let is_needed = self.is_outdated(view)
-            || (!self.required.is_empty() && failed_epochs != self.router.failed_epochs())
+            || (!self.required.is_empty() && failed != *self.router.failed_targets())
             || self.count_pending_blocks()
                 > (2 * (block_count + disk_entry_count) + MAX_ENTRIES_PER_LOCK) as u64;
         (is_needed && !timers.is_running(Timer::Scan)).then(|| {
             let delay = SCAN_DELAY_PER_BLOCK.mul_f64(block_count as f64)
                 + SCAN_DELAY_PER_DISK_ENTRY.mul_f64(disk_entry_count as f64);
             timers.start(Timer::Scan, now + delay);
-            Router::new(view.clone(), failed_epochs)
+            Router::new(view.clone(), failed)
         })
     }
 
@@ -146,6 +166,7 @@ impl Sender {
         timers: &mut TimerTable,
     ) -> BTreeMap<Epoch, Destination> {
         let previous = std::mem::take(&mut self.destinations);
+        self.rerouting.refused_entries.clear();
         for (&epoch, destination) in previous.iter().filter(|(_, destination)| destination.failure_count > 0)
         {
             let member =
@@ -284,10 +305,15 @@ impl Sender {
             destination.filter(|destination| destination.offer.as_ref().is_some_and(is_answered));
         let Some(offer) = destination.and_then(|destination| destination.close_offer(now)) else { return };
         let is_draining = self.router.view().is_leaving(store.epoch());
+        let memory_count = if offer.disk_queue.is_none() { offer.entries.len() } else { 0 };
         let (mut retries, mut rerouted, mut has_progress) = (Vec::new(), Plan::default(), false);
         for (entry @ Entry { handle, .. }, decision) in offer.entries.into_iter().zip(receipt.decisions) {
             if let Decision::Held { higher_age } = decision.ignore_record() {
                 higher_age.inspect(|&age| store.raise_age(handle, age, offer.created_at));
+            }
+            if decision == Decision::NotTarget && entry.is_required() && self.rerouting.is_overdue {
+                self.reroute_refused_entry((entry, receiver), &mut rerouted, timers, now);
+                continue;
             }
             let Some((retry, is_disk_out_of_use)) = create_retry(store, entry, decision) else {
                 self.finish_entry((store, counters), entry, (receiver, decision));
@@ -308,6 +334,7 @@ impl Sender {
         }
         let destination = self.destinations.get_mut(&receiver).expect("the receiver had an offer");
         destination.requeue_entries(retries);
+        destination.rate.record_receipt(memory_count, now);
         offer.disk_queue.inspect(|&id| destination.queue.record_receipt(id, has_progress, now));
         self.handle_copies(rerouted, false, timers, now);
     }
@@ -364,7 +391,8 @@ impl Sender {
         self.last_offer_id += 1;
         let mut offer = Offer {
             id: self.last_offer_id,
-            member_revision: self.router.view().member_revision(),
+            // A node that takes no copy back needs no receiver with a newer ring.
+            member_revision: if self.rerouting.is_overdue { 0 } else { self.router.view().member_revision() },
             last_purge: store.get_applied_purge(),
             blocks: Vec::new(),
             pending_count: 0,

@@ -29,6 +29,8 @@ pub(super) enum Timer {
     Scan,
     /// Delays the next announcement to a target.
     Announcement(Epoch),
+    /// Delays the next offer of the copies that all of their targets have refused.
+    Refusal,
     /// Delays the next pull from a source.
     Pull(Epoch),
 }

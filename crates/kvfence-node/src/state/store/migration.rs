@@ -89,10 +89,21 @@ impl State {
 impl BlockStore {
     /// Replaces the ring against which reservations are checked. Call it from one thread.
     pub fn set_ring(&self, ring: Arc<Ring>) {
+        self.replace_view(|previous| previous.create_successor(ring.clone(), self.epoch()));
+    }
+
+    /// Makes the node a target of no placement from now on, without the membership store.
+    pub(crate) fn withdraw_node(&self) {
+        if !self.get_ring_view().is_withdrawn() {
+            self.replace_view(|previous| previous.withdraw_node(self.epoch()));
+        }
+    }
+
+    fn replace_view(&self, create_view: impl Fn(&RingView) -> RingView) {
         loop {
             let previous = self.get_ring_view();
-            let view = Arc::new(previous.create_successor(ring.clone(), self.epoch()));
-            // An import of the disk replaces the view too, once.
+            let view = Arc::new(create_view(&previous));
+            // An import of the disk and a drain replace the view too, each once.
             let mut state = self.state.lock();
             if Arc::ptr_eq(&state.ring_view, &previous) {
                 state.lost_count_before_drain = view

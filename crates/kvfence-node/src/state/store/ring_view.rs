@@ -42,11 +42,33 @@ pub(crate) struct RingView {
     writable_epochs: Vec<Epoch>,
     /// The `Standby` members that took blocks in an earlier view, sorted.
     leaving_epochs: Vec<Epoch>,
+    /// The node's state in the membership store.
+    stored_state: Option<MemberState>,
+    /// Whether `ring` has the node as `Standby`, whatever `stored_state` is.
+    is_withdrawn: bool,
 }
 
 impl RingView {
     /// Returns the view that follows this one.
     pub(super) fn create_successor(&self, ring: Arc<Ring>, own_epoch: Epoch) -> Self {
+        let stored_state =
+            ring.members.iter().find(|member| member.epoch == own_epoch).map(|member| member.state);
+        Self { stored_state, ..self.derive_view(ring, own_epoch, self.is_withdrawn) }
+    }
+
+    /// Returns this view with the node as `Standby`, which it stays in all successors. Readers ask the node for the same
+    /// copies in any state.
+    pub(super) fn withdraw_node(&self, own_epoch: Epoch) -> Self {
+        self.derive_view(self.ring.clone(), own_epoch, true)
+    }
+
+    fn derive_view(&self, mut ring: Arc<Ring>, own_epoch: Epoch, is_withdrawn: bool) -> Self {
+        let own_index = ring.members.iter().position(|member| member.epoch == own_epoch);
+        if let Some(index) =
+            own_index.filter(|&index| is_withdrawn && ring.members[index].state != MemberState::Standby)
+        {
+            Arc::make_mut(&mut ring).members[index].state = MemberState::Standby;
+        }
         let (mut writable_epochs, mut leaving_epochs) = (Vec::new(), Vec::new());
         for &Member { epoch, state, .. } in &ring.members {
             if state != MemberState::Standby {
@@ -58,7 +80,9 @@ impl RingView {
         writable_epochs.sort_unstable();
         leaving_epochs.sort_unstable();
         Self {
-            own_index: ring.members.iter().position(|member| member.epoch == own_epoch),
+            own_index,
+            stored_state: self.stored_state,
+            is_withdrawn,
             targets_version: self.targets_version + u64::from(writable_epochs != self.writable_epochs),
             ranking: OnceLock::new(),
             ring,
@@ -71,7 +95,7 @@ impl RingView {
     pub(super) fn require_scan(&self, own_epoch: Epoch) -> Self {
         Self {
             targets_version: self.targets_version + 1,
-            ..self.create_successor(self.ring.clone(), own_epoch)
+            ..self.derive_view(self.ring.clone(), own_epoch, self.is_withdrawn)
         }
     }
 
@@ -95,6 +119,14 @@ impl RingView {
 
     pub(crate) fn get_own_state(&self) -> Option<MemberState> {
         self.own_index.map(|index| self.ring.members[index].state)
+    }
+
+    pub(crate) fn stored_state(&self) -> Option<MemberState> {
+        self.stored_state
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn
     }
 
     pub(crate) fn find_member(&self, epoch: Epoch) -> Option<&Member> {

@@ -136,6 +136,10 @@ impl Member {
             progress: self.stored_progress,
             is_reachable: process.own_address.is_reached_by_most(&self.view.neighbors.successors),
             is_importing: process.claimed_epoch.is_some(),
+            is_cut_off: process.has_failed_sources
+                || process
+                    .own_address
+                    .has_lost_checkers(&self.view.neighbors.successors, self.schedule.sent_at),
             is_draining: process.goal != Goal::Serve,
         })
     }

@@ -180,6 +180,9 @@ impl Cluster {
             Some(Standby) if members.all(|node| node.ring.version.member_revision >= state_revision) => {
                 self.write_state(index, Some(Transit));
             }
+            // Address checks keep a node that no member reaches from becoming active.
+            Some(Transit) if !self.nodes[index].blocked_indexes.is_empty() => {}
+            Some(Transit) if self.get_progress(index).has_failed_sources => {}
             Some(Transit)
                 if members.all(|node| node.handover.get_handed_over_revision() >= state_revision) =>
             {

@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfence_core::message::CommitOutcome;
+use kvfence_core::location::{Placement, list_targets};
+use kvfence_core::message::{CommitOutcome, ReserveRequest};
+use kvfence_core::rendezvous::Ranking;
 use kvfence_core::ring::MemberState;
 
 use super::SECOND;
-use super::cluster::{BLOCK_COUNT, Cluster};
+use super::cluster::{BLOCK_COUNT, Cluster, get_placement};
 use crate::state::handover::{Drain, DrainEnd, POLL_INTERVAL};
 use crate::state::store::NotReserved;
-use crate::test_support::create_key;
+use crate::test_support::{MIB, create_key, create_reserve_request};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(45);
 
@@ -21,6 +23,7 @@ pub fn finish_drain(cluster: &mut Cluster, index: usize) -> (DrainEnd, Duration)
         if let Some(end) = drain.poll_end(true, cluster.get_progress(index), cluster.now) {
             return (end, cluster.now.duration_since(started_at));
         }
+        drain.expedite_moves(&cluster.nodes[index].handover, false, cluster.now);
         cluster.run_for(POLL_INTERVAL);
     }
 }
@@ -108,7 +111,61 @@ fn drain_without_the_store_ends_at_its_timeout_or_with_its_lease() {
     let mut cluster = Cluster::with_blocks(2);
     let mut drain = Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now);
     assert_eq!(drain.poll_end(false, cluster.get_progress(0), cluster.now), Some(DrainEnd::NoLease));
+    cluster.nodes[1].is_silent = true;
     assert_eq!(finish_drain(&mut cluster, 0), (DrainEnd::NotMarked, DRAIN_TIMEOUT));
+}
+
+/// The receiver of a split run in the ring without the node can be no target in the ring with it.
+#[test]
+fn drain_gives_its_blocks_to_the_targets_of_older_rings() {
+    for has_store in [false, true] {
+        let mut cluster = Cluster::new(5);
+        let ranking = Ranking::new(&cluster.ring);
+        let mut numbers = Vec::new();
+        for number in 0..BLOCK_COUNT as u64 {
+            let placement = Placement::new(&create_key(number - number % 4), &create_key(number));
+            let batch = cluster.create_batch(0, number..number + 1);
+            let request = ReserveRequest { placement, ..create_reserve_request(&batch, None, 0) };
+            if list_targets(&ranking, placement)[0] == 0 {
+                let mut run = cluster.nodes[0].store.reserve_run(&request, cluster.now, || true).unwrap();
+                cluster.commit_block(run.results.remove(0).unwrap(), number);
+                numbers.push((number, placement));
+            }
+        }
+        cluster.nodes[1..].iter_mut().for_each(|node| node.is_cut_off = true);
+        if has_store {
+            cluster.start_drain(0);
+        }
+        let (end, duration) = finish_drain(&mut cluster, 0);
+        assert!(
+            end == DrainEnd::Complete && (duration < 8 * SECOND) == has_store,
+            "{end:?} after {duration:?}"
+        );
+        for (number, placement) in numbers {
+            assert!(
+                list_targets(&ranking, placement)[1..].iter().any(|&index| cluster.has_block(index, number))
+            );
+        }
+        let number =
+            (BLOCK_COUNT as u64..).find(|&number| list_targets(&ranking, get_placement(number))[0] == 0);
+        let result =
+            cluster.nodes[0].store.reserve(&cluster.namespace, &create_key(number.unwrap()), cluster.now);
+        assert_eq!(result.err(), Some(NotReserved::NotTarget));
+    }
+}
+
+#[test]
+fn two_drains_without_the_store_offer_their_shared_blocks_at_a_bounded_rate_until_it_returns() {
+    let mut cluster = Cluster::with_blocks(3);
+    (0..2).for_each(|index| cluster.nodes[index].handover.set_drain_overdue(None));
+    cluster.run_for(10 * SECOND);
+    let exchange_count = cluster.exchange_count;
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.exchange_count - exchange_count <= 100 && !cluster.get_progress(0).is_drained);
+    (0..2).for_each(|index| cluster.start_drain(index));
+    cluster.run_for(3 * SECOND);
+    assert!((0..2).all(|index| cluster.get_progress(index).is_drained));
+    assert_eq!(cluster.count_blocks(2), BLOCK_COUNT);
 }
 
 #[test]
@@ -170,15 +227,35 @@ fn copy_that_the_receiver_already_has_takes_the_uses_of_the_drained_one() {
 }
 
 #[test]
-#[should_panic(expected = "the drain has kept its slow receiver")]
 fn drain_passes_a_receiver_with_a_slow_link_if_another_target_is_idle() {
-    let mut cluster = Cluster::new(3);
-    cluster.namespace.block_bytes = 128 << 10;
-    let numbers = Vec::from_iter((0..).filter(|&number| cluster.list_targets(number)[0] == 0).take(200));
+    for block_count in [200, 600] {
+        assert_eq!(
+            count_losses_beside_slow_receiver(block_count, false),
+            0,
+            "the drain has kept its slow receiver"
+        );
+    }
+}
+
+#[test]
+fn drain_sends_no_block_twice_while_its_own_link_is_the_limit() {
+    assert!(count_losses_beside_slow_receiver(200, true) > 0);
+}
+
+fn count_losses_beside_slow_receiver(block_count: usize, is_link_reserved: bool) -> usize {
+    let mut cluster = Cluster::new(0);
+    (cluster.memory_bytes, cluster.namespace.block_bytes) = (96 * MIB, 128 << 10);
+    (0..3).for_each(|_| _ = cluster.add_node());
+    cluster.run_for(SECOND);
+    let numbers =
+        Vec::from_iter((0..).filter(|&number| cluster.list_targets(number)[0] == 0).take(block_count));
     numbers.iter().for_each(|&number| cluster.put_block(0, number));
+    assert_eq!(cluster.count_blocks(0), block_count);
     cluster.start_drain(0);
     let (deadline, mut slow_pulls) = (cluster.now + DRAIN_TIMEOUT, Vec::new());
+    let drain = Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now);
     while cluster.now < deadline {
+        drain.expedite_moves(&cluster.nodes[0].handover, is_link_reserved, cluster.now);
         cluster.read_rings();
         for index in [0, 2] {
             cluster.poll_node(index).into_iter().for_each(|exchange| cluster.run_exchange(index, exchange));
@@ -199,5 +276,5 @@ fn drain_passes_a_receiver_with_a_slow_link_if_another_target_is_idle() {
     let lost_count =
         numbers.into_iter().filter(|&number| !(1..3).any(|index| cluster.has_block(index, number))).count();
     assert!(cluster.count_blocks(1) > 0, "the slow receiver has made no progress");
-    assert_eq!(lost_count, 0, "the drain has kept its slow receiver");
+    lost_count
 }

@@ -135,12 +135,37 @@ fn silent_member_delays_readiness_until_its_removal() {
     let mut cluster = Cluster::with_blocks(3);
     cluster.nodes[0].is_silent = true;
     let joiner = cluster.add_node();
-    cluster.run_for(120 * SECOND);
+    cluster.run_for(28 * SECOND);
     assert!(!cluster.is_ready(joiner) && cluster.count_blocks(joiner) > 0);
     assert_eq!(cluster.count_hits(&[]), BLOCK_COUNT);
     cluster.remove_node(0);
     cluster.run_for(SECOND);
     assert!(cluster.is_ready(joiner));
+}
+
+/// With two joiners, the member is no target of some of its copies.
+#[test]
+fn joiners_become_ready_beside_a_member_that_cannot_exchange_blocks_with_one_of_them_and_hide_no_block() {
+    let mut cluster = Cluster::with_blocks(3);
+    let joiners = [cluster.add_node(), cluster.add_node()];
+    cluster.nodes[0].blocked_indexes = joiners[0]..joiners[1];
+    cluster.run_for(45 * SECOND);
+    assert!(joiners.iter().all(|&index| cluster.is_ready(index)));
+    assert_eq!(cluster.count_hits(&[]), BLOCK_COUNT);
+    assert!(cluster.count_owned_blocks() < BLOCK_COUNT);
+    cluster.nodes[0].blocked_indexes = 0..0;
+    cluster.run_for(4 * SECOND);
+    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+}
+
+#[test]
+fn joiner_without_outbound_connections_stays_unready_and_delays_no_later_one() {
+    let mut cluster = Cluster::with_blocks(3);
+    let joiners = [cluster.add_node(), cluster.add_node()];
+    cluster.nodes[..3].iter_mut().for_each(|node| node.blocked_indexes = joiners[0]..joiners[1]);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(joiners.map(|index| cluster.is_ready(index)), [false, true]);
+    assert_eq!(cluster.count_hits(&[joiners[0]]), BLOCK_COUNT);
 }
 
 /// The members' certificates have expired, or the joiner has wrong TLS settings or a firewall. A rolling restart waits
