@@ -46,11 +46,10 @@ target in its newer ring, and a queue that fills with evicted copies. The altern
 
 **A joiner waits for all blocks of which it is the first target.** The model waits only for copies whose node is no target at all. But the previous owner usually stays
 the second target, so a joiner would have been ready while empty. For the same reason, only a drain skips a joiner that fails. Otherwise a node with wrong TLS settings
-would become ready without its blocks, and a rolling restart would continue until no node could take any. The cost: one member that cannot exchange blocks with a joiner keeps it,
-and all later joiners, from being ready. They serve meanwhile.
+would become ready without its blocks, and a rolling restart would continue until no node could take any. That let one member keep all joiners unready, so [the joiner now makes that decision](bugs/one-member-stops-joins.md).
 
 **The receiver decides only under a ring that is no older than the offer's.** The model does not need this, and 300 histories without it had no violation. It stays,
-because it makes the argument above an induction, and costs one repeated request.
+because it makes the argument above an induction, and costs one repeated request. [An overdue drain](bugs/drain-beside-old-rings.md) is the exception.
 
 **A receipt has an age only if the receiver's copy is older.** The sender can only count an age from its offer. If every receipt had one, each move would add its own
 duration to the sender's copy.

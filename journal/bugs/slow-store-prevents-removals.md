@@ -10,8 +10,7 @@ The restart had also protected other nodes that wait for the same store. Promise
 **The same with errors.** The tester also read that a paused member behind etcd's gRPC proxy fails a third of all transactions. Votes cannot span an error, because it may be a restore that has undone a heartbeat.
 Making a record lost can: it stays listed for its outage limit. So that step has a second timer of 18 s, which only 6 s without any result restart. The model now allows the step after any silence.
 
-**Still open.** With an error in every 6 s the node is lost and not removed, so purges wait for its outage limit (`crashed_member_is_removed_and_not_lost_between_frequent_store_errors`). A vote after three timeouts
-without a gap or a promise looks safe, but has no model yet.
+That alone left the node lost, so purges waited for its outage limit. [A later vote](crashed-member-lost-between-store-errors.md) now deletes it.
 
 **Cost.** With slow commits the votes conflict, so the record can be lost for a few seconds before they delete it, and a purge first announces a wait of 5 minutes. A restore that neither closes a connection nor takes 4.5 s
 no longer restarts the timers; the manual's limits already exclude it.

@@ -25,9 +25,8 @@ no release's command recommends the flag, and today's command names the remedy. 
 **Rejected without a run.** Always promising would let one node that alone loses the store stop joins and purges for 275 s. Renewing every running promise would do the same for a node that is cut off within 6 s
 after an outage. Counting promise requests as a sign of life misses the nodes that read all heartbeats and are no removers, such as a restarted process.
 
-**Cost.** A member that stays without the store after an outage of over 6 s, or a majority without it, now stays in the ring for up to 275 s instead of 10 s. Joins, drains and purges wait for it, so a drain can time out and lose blocks
-(`drain_keeps_its_blocks_while_another_member_serves_on_promises`). After a shorter outage, a minority that stays without the store is removed, as in 0.4.0. So is exactly half of the ring, which a third tester showed (93 of 200 blocks lost)
-and which is open: `half_of_the_ring_keeps_its_epochs_without_the_store_after_a_short_outage`. Nodes of 0.4.0 in the ring still make others lost.
+**Cost.** A member that stays without the store after an outage of over 6 s, or a majority without it, now stays in the ring for up to 275 s instead of 10 s. Joins and purges wait for it, and [a drain takes 6 s longer](drain-beside-old-rings.md).
+After a shorter outage, a minority that stays without the store is removed, as in 0.4.0, but [half of the ring is not](half-of-the-ring-after-a-short-outage.md). Nodes of 0.4.0 in the ring still make others lost.
 
 **Tests.** `partial_outages.rs` in `kvfence-core`, and `outage_that_ends_for_each_node_at_another_time_ends_no_epoch` in the simulation. Five tests or fixtures had used the bug to get a lost node that serves.
 They now cut that node off from the one that makes it lost, and their assertions are unchanged.

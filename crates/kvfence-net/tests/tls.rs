@@ -294,3 +294,17 @@ async fn handshake_input_is_bounded() {
     let error = timeout(TIMEOUT, kvfence_net::accept(stream, &security)).await.unwrap().err().unwrap();
     assert!(error.to_string().contains("more than 65536 bytes"), "{error}");
 }
+
+#[tokio::test]
+async fn tls_server_tells_another_protocol_from_a_client_without_tls() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for (bytes, expected) in
+        [(encode_payload_frame(&[]), "tls"), (b"GET / HTTP/1.1\r\n\r\n".into(), "bad_frame")]
+    {
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.write_all(&bytes).unwrap();
+        let (stream, (security, _)) = (listener.accept().await.unwrap().0, create_server_security());
+        let error = timeout(TIMEOUT, kvfence_net::accept(stream, &security)).await.unwrap().err().unwrap();
+        assert_eq!(error.get_label(), expected, "{error}");
+    }
+}
