@@ -110,7 +110,7 @@ impl History {
     fn advance_state(&mut self, index: usize) {
         let node = &self.cluster.nodes[index];
         // The drains of half of the nodes become overdue, also before their rings say that they leave.
-        if node.is_leaving && index % 2 == 0 && self.random.random_bool(0.2) {
+        if node.is_leaving && index.is_multiple_of(2) && self.random.random_bool(0.2) {
             node.handover.set_drain_overdue(Some(self.cluster.now + SECOND));
         }
         if !node.is_leaving || node.is_cut_off {
