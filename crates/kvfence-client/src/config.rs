@@ -25,6 +25,7 @@ pub struct ClientConfig {
     pub connections_per_node: Option<usize>,
     /// The silence of a node after which its circuit breaker opens, and a read tries the other candidates. If they lack
     /// the block, a read with a timeout of over 1 s may wait longer: this time, but at most 200 ms, for each second.
+    /// It grows up to fourfold while replies are often delayed, or no node answers.
     pub stall_timeout: Duration,
     /// The size of the host cache; 0 turns it off. `None` selects `KVFENCE_HOST_CACHE`, or else a 32nd of the
     /// memory, at most 16 GiB.

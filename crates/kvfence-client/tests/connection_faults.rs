@@ -192,11 +192,9 @@ fn create_reply(request: Request, ring: &Arc<Ring>, now: Timestamp) -> Option<Re
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn handshake_of_300_ms_is_no_stall_of_the_node() {
     assert_eq!(Driver::new(Duration::from_millis(150)).run_lookup(), Reason::Ok);
-    let reason = Driver::new(Duration::from_millis(300)).run_lookup();
-    assert_eq!(reason, Reason::Ok, "known issue: a handshake counts as silence");
+    assert_eq!(Driver::new(Duration::from_millis(300)).run_lookup(), Reason::Ok);
 }
 
 #[test]

@@ -64,6 +64,10 @@ impl Fixture {
         world.get_records(client)[count]
     }
 
+    fn has_opened_breaker(&mut self) -> bool {
+        self.cluster.world.take_event_counts().contains_key("breakers opened for silent nodes")
+    }
+
     fn restore_chain(&mut self, timeout: Duration) -> CallRecord {
         self.start_call(Restore, self.keys.clone(), timeout);
         self.wait_for_call()
@@ -88,9 +92,16 @@ fn read_with_a_long_timeout_ends_soon_after_a_pause() {
     }
 }
 
+/// By 200 ms, the queue on the client's link has raised the stall timeout, so only a longer fault opens a breaker.
 #[test]
 fn restore_outlasts_a_pause_or_a_cutoff_that_begins_within_its_transfer() {
-    for (is_cut_off, delay_ms) in [(false, 50), (false, 200), (true, 50), (true, 200)] {
+    for (is_cut_off, delay_ms, fault_ms, opens_breaker) in [
+        (false, 50, 800, true),
+        (false, 200, 800, false),
+        (true, 50, 550, true),
+        (true, 200, 550, false),
+        (true, 200, 800, true),
+    ] {
         let mut fixture = Fixture::start();
         let hosts = fixture.cluster.hosts.clone();
         fixture.cluster.world.inject_fault(Fault::SetLink(hosts[7] + 1, Link::from_gigabits(0.05)));
@@ -98,13 +109,52 @@ fn restore_outlasts_a_pause_or_a_cutoff_that_begins_within_its_transfer() {
         fixture.cluster.world.run_for(delay_ms * MILLISECOND);
         for &host in &hosts[..3] {
             fixture.cluster.world.inject_fault(match is_cut_off {
-                true => Fault::Isolate(vec![host], 550 * MILLISECOND),
-                false => Fault::Pause(host, 800 * MILLISECOND),
+                true => Fault::Isolate(vec![host], fault_ms * MILLISECOND),
+                false => Fault::Pause(host, fault_ms * MILLISECOND),
             });
         }
         assert_result(fixture.wait_for_call(), None, 1300..3000);
-        assert!(fixture.cluster.world.take_event_counts().contains_key("breakers opened for silent nodes"));
+        assert!(fixture.has_opened_breaker() || !opens_breaker);
     }
+}
+
+#[test]
+fn cutoff_of_the_client_host_is_no_stall_of_a_node() {
+    for block_count in [1, BLOCK_COUNT] {
+        let mut fixture = Fixture::start();
+        let client_host = fixture.cluster.hosts[7] + 1;
+        fixture.cluster.world.inject_fault(Fault::Isolate(vec![client_host], 300 * MILLISECOND));
+        fixture.start_call(Restore, fixture.keys.slice(..block_count), SECOND);
+        assert_result(fixture.wait_for_call(), None, 300..400);
+        assert!(!fixture.has_opened_breaker());
+    }
+}
+
+#[test]
+fn restore_outlasts_a_pause_for_30_seconds_after_a_shorter_one_of_any_node() {
+    for first_index in 0..2 {
+        let mut fixture = Fixture::start();
+        let host = fixture.cluster.hosts[first_index];
+        fixture.cluster.world.inject_fault(Fault::Pause(host, 160 * MILLISECOND));
+        assert_result(fixture.restore_chain(SECOND), None, 160..200);
+        fixture.pause_node(600 * MILLISECOND);
+        assert_result(fixture.restore_chain(SECOND), None, 600..650);
+        assert!(!fixture.has_opened_breaker());
+        fixture.cluster.world.run_for(30 * SECOND);
+        fixture.pause_node(20 * SECOND);
+        assert_result(fixture.restore_chain(SECOND), Some(Reason::NodeStalled), 200..250);
+    }
+}
+
+#[test]
+fn stall_timeout_grows_to_at_most_four_times_its_setting() {
+    let mut fixture = Fixture::start();
+    for pause_ms in [190, 700] {
+        fixture.pause_node(pause_ms as u32 * MILLISECOND);
+        assert_result(fixture.restore_chain(SECOND), None, pause_ms..pause_ms + 50);
+    }
+    fixture.pause_node(20 * SECOND);
+    assert_result(fixture.restore_chain(SECOND), Some(Reason::NodeStalled), 800..850);
 }
 
 #[test]
@@ -146,17 +196,20 @@ fn wait_ends_when_the_stalled_node_refuses_connections() {
     assert_result(fixture.wait_for_call(), Some(Reason::ConnectionFailed), 400..600);
 }
 
-/// The breaker's hold time grows to 6.4 s.
+/// The breaker's hold time grows beyond the time between the pauses.
 #[test]
-fn node_that_keeps_pausing_serves_only_the_reads_that_can_wait() {
+fn node_that_keeps_pausing_serves_all_reads_between_its_pauses() {
     let mut fixture = Fixture::start();
-    for _ in 0..6 {
-        fixture.pause_node(300 * MILLISECOND);
-        assert_result(fixture.restore_chain(LONG_TIMEOUT), None, 300..350);
+    for pause_ms in [[300; 6], [1200; 6]].concat() {
+        fixture.pause_node(pause_ms as u32 * MILLISECOND);
+        assert_result(fixture.restore_chain(LONG_TIMEOUT), None, pause_ms..pause_ms + 50);
         fixture.cluster.world.run_for(2 * SECOND);
     }
-    assert_result(fixture.restore_chain(SECOND), Some(Reason::NodeSuspected), 0..10);
-    assert_result(fixture.restore_chain(LONG_TIMEOUT), None, 0..50);
+    let counts = fixture.cluster.world.take_event_counts();
+    assert_eq!(counts["breakers opened for silent nodes"], counts["breakers closed"] + 1);
+    for timeout in [SECOND, LONG_TIMEOUT] {
+        assert_result(fixture.restore_chain(timeout), None, 0..50);
+    }
 }
 
 #[test]

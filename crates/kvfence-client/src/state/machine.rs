@@ -5,6 +5,7 @@ mod links;
 mod peers;
 mod replies;
 mod rings;
+mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

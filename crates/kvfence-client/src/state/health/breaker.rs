@@ -63,8 +63,8 @@ impl Cause {
 /// The stall that has opened a breaker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::state) struct Stall {
-    /// When the node had been silent for the stall timeout.
-    pub(in crate::state) detected_at: Timestamp,
+    /// When the silence began.
+    pub(in crate::state) started_at: Timestamp,
     /// When the node answered a ping again.
     pub(in crate::state) ended_at: Option<Timestamp>,
 }
@@ -122,9 +122,9 @@ impl CircuitBreaker {
         })
     }
 
-    /// Records that the breaker has just opened for silence.
-    pub(in crate::state) fn record_stall(&mut self, now: Timestamp) {
-        self.stall = Some(Stall { detected_at: now, ended_at: None });
+    /// Records that the breaker has just opened for a silence since `started_at`.
+    pub(in crate::state) fn record_stall(&mut self, started_at: Timestamp) {
+        self.stall = Some(Stall { started_at, ended_at: None });
     }
 
     /// Keeps the breaker open until [`Self::handle_link_recovery`]. The link explains the earlier stalls and those until

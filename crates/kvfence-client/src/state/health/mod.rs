@@ -5,6 +5,7 @@ mod baseline;
 mod breaker;
 mod links;
 mod overload;
+mod stall_timeout;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use kvfence_core::time::Timestamp;
 use links::Links;
 pub(super) use links::REFERENCE_COUNT;
 use overload::OverloadDetector;
+use stall_timeout::{PeakDelay, compute_stall_timeout};
 
 use super::action::{NodeId, Settings};
 use super::balance::{CacheWeight, MeanDemand};
@@ -34,9 +36,14 @@ struct Node {
     /// The wait that it last announced.
     wait: Duration,
     cache_weight: CacheWeight,
+    peak_delay: PeakDelay,
 }
 
 pub(super) struct Health {
+    /// The setting, which is the least stall timeout.
+    stall_timeout: Duration,
+    /// The silences of all nodes at once.
+    own_delay: PeakDelay,
     late_threshold: Duration,
     ping_timeout: Duration,
     nodes: BTreeMap<NodeId, Node>,
@@ -49,6 +56,8 @@ pub(super) struct Health {
 impl Health {
     pub(super) fn new(settings: &Settings) -> Self {
         Self {
+            stall_timeout: settings.stall_timeout,
+            own_delay: PeakDelay::default(),
             late_threshold: settings.stall_timeout / LATE_DIVISOR,
             ping_timeout: settings.get_connection_timeout(),
             nodes: BTreeMap::new(),
@@ -123,6 +132,23 @@ impl Health {
     /// See [`OverloadDetector::record_delay`].
     pub(super) fn record_delay(&mut self, id: NodeId, delay: Duration, now: Timestamp) {
         self.overload.record_delay(id, delay, now);
+        let node = self.nodes.get_mut(&id).expect("an open connection has a node");
+        node.peak_delay.record_delay(delay, self.stall_timeout, now);
+    }
+
+    /// Records that no node answers. That may last as long as any delay.
+    pub(super) fn record_own_delay(&mut self, now: Timestamp) {
+        self.own_delay.record_delay(self.stall_timeout, self.stall_timeout, now);
+    }
+
+    /// Returns the silence that is a stall of a node with `min_round_trip`. The delays of an avoided node say nothing
+    /// about the others, and those of an overload are no pauses.
+    pub(super) fn compute_stall_timeout(&self, min_round_trip: Duration, now: Timestamp) -> Duration {
+        let nodes = self.nodes.values().filter(|node| node.breaker.cause().is_none());
+        let delays =
+            nodes.map(|node| node.peak_delay).chain([self.own_delay]).map(|peak| peak.get_delay(now));
+        let delay = delays.max().filter(|_| !self.is_overloaded(now)).unwrap_or_default();
+        compute_stall_timeout(self.stall_timeout, delay.max(min_round_trip))
     }
 
     /// See [`OverloadDetector::record_stall`].

@@ -67,22 +67,13 @@ impl State {
     /// Handles the end of an `Action::Watch`. `has_progress` says whether payload moved or the handshake advanced.
     pub fn handle_tick(&mut self, now: Timestamp, id: ConnectionId, has_progress: bool) {
         self.process_event(now, |state| {
-            let Some((node, is_stalled)) = state.context.pool.handle_tick(id, has_progress) else { return };
+            let Some(silence) = state.context.pool.handle_tick(id, has_progress) else { return };
             // No call waits for an unreachable node, and its breaker has a timeout. Ticks for many such nodes on
             // thousands of clients would be enough load to keep those nodes silent.
-            if state.context.health.find_failure(node).is_some() {
-                return;
+            if state.context.health.find_failure(silence.node).is_none() && !state.judge_silence(&silence) {
+                state.context.pool.watch_connection(id);
+                state.review_gets(id);
             }
-            if is_stalled {
-                state.context.health.record_stall(node, now);
-                if state.context.pool.record_stall(node) {
-                    state.context.update_breaker(node, |breaker| breaker.handle_lost_ping(now));
-                }
-                state.mark_unreachable(node, Reason::NodeStalled);
-                return state.context.update_breaker(node, |breaker| breaker.record_stall(now));
-            }
-            state.context.pool.watch_connection(id);
-            state.review_gets(id);
         });
     }
 
@@ -145,7 +136,7 @@ impl State {
     }
 
     /// Opens the node's breaker, and lets the calls that wait for it continue at the next candidate.
-    fn mark_unreachable(&mut self, node: NodeId, reason: Reason) {
+    pub(super) fn mark_unreachable(&mut self, node: NodeId, reason: Reason) {
         let (now, Some(retry_at)) = (self.context.now, self.context.pool.find_next_connect_time(node)) else {
             return;
         };

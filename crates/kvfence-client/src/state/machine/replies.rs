@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Admission, CommitOutcome, Rejection, Reply, Request, Response};
+use kvfence_core::message::{Admission, CommitOutcome, Rejection, Reply, Response};
 use kvfence_core::time::Timestamp;
 
 use super::{SERIAL_PERIOD, State};
@@ -360,12 +360,7 @@ impl State {
             && is_holding(self.context.health.find_cause(node))
             && let Some(connection) = self.choose_any_connection()
         {
-            self.context.pool.send_request(
-                connection,
-                Request::Ping { payload_bytes: 0 },
-                Pending::RingVersion,
-                now,
-            );
+            self.context.pool.send_plain_ping(connection, now);
         }
     }
 

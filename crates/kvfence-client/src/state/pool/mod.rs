@@ -17,6 +17,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 pub(super) use request::{Answer, AwaitedBlocks, Get, Pending, RequestKind, Reserve, SentRequest, Upload};
 use request_table::RequestTable;
+pub(super) use silence::Silence;
+use silence::SilenceCounter;
 pub use targets::Targets;
 
 use super::action::{Action, ConnectionId, NodeId, Settings};
@@ -56,10 +58,10 @@ struct Connection {
     has_stalled: bool,
     table: RequestTable,
     is_watched: bool,
-    /// The consecutive ticks without progress on this connection, and on all connections of its node.
+    /// The consecutive ticks without progress on this connection, on all connections of its node, and on all.
     silent_ticks: u32,
-    node_silent_ticks: u32,
-    seen_progress_count: u64,
+    node_silence: SilenceCounter,
+    client_silence: SilenceCounter,
 }
 
 struct Node {
@@ -93,6 +95,8 @@ pub(super) struct ConnectionPool {
     nodes: BTreeMap<NodeId, Node>,
     connections: BTreeMap<ConnectionId, Connection>,
     last_connection_id: u64,
+    /// Increases whenever any connection or handshake makes progress.
+    progress_count: u64,
     /// The nodes whose reservation limits may have more room than before.
     writable_nodes: BTreeSet<NodeId>,
     actions: VecDeque<Action>,
@@ -106,6 +110,7 @@ impl ConnectionPool {
             nodes: BTreeMap::new(),
             connections: BTreeMap::new(),
             last_connection_id: 0,
+            progress_count: 0,
             writable_nodes: BTreeSet::new(),
             actions: VecDeque::new(),
         }
@@ -237,6 +242,11 @@ impl ConnectionPool {
         self.iter_tables(node).all(RequestTable::is_idle)
     }
 
+    /// Whether the node owes a frame.
+    pub(super) fn awaits_reply(&self, node: NodeId) -> bool {
+        self.iter_tables(node).any(RequestTable::awaits_reply)
+    }
+
     /// Whether the node has all its connections, and each expects payload.
     pub(super) fn are_all_receiving(&self, node: NodeId) -> bool {
         self.nodes[&node].connections.len() >= self.get_connection_limit()
@@ -270,8 +280,8 @@ impl ConnectionPool {
             table: RequestTable::default(),
             is_watched: false,
             silent_ticks: 0,
-            node_silent_ticks: 0,
-            seen_progress_count: 0,
+            node_silence: SilenceCounter::default(),
+            client_silence: SilenceCounter::default(),
         };
         self.connections.insert(id, connection);
         self.actions.push_back(Action::Connect {

@@ -27,6 +27,11 @@ impl ConnectionPool {
         });
     }
 
+    /// Sends a ping whose reply matters only for its ring version, and as a sign that the client's link works.
+    pub(in crate::state) fn send_plain_ping(&mut self, connection: ConnectionId, now: Timestamp) {
+        self.send_request(connection, Request::Ping { payload_bytes: 0 }, Pending::RingVersion, now);
+    }
+
     /// Registers a request, queues the action that sends it, and returns its id.
     pub(in crate::state) fn send_with(
         &mut self,

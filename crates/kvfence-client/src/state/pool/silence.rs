@@ -1,11 +1,41 @@
 //! Times the silence of connections and nodes, in ticks of a connection's thread, which stop while the client is paused.
 
-use super::{ConnectionPool, Pending, Phase};
+use std::time::Duration;
+
+use super::{Connection, ConnectionPool, Pending, Phase};
 use crate::outcome::Reason;
 use crate::state::action::{Action, ConnectionId, NodeId, TICK};
 
-/// The stall timeout is at least this many of a node's shortest round trips.
-const MIN_STALL_ROUND_TRIPS: u32 = 4;
+/// Counts the consecutive ticks in which a count of progress has not changed.
+#[derive(Default)]
+pub(super) struct SilenceCounter {
+    seen_progress_count: u64,
+    tick_count: u32,
+}
+
+impl SilenceCounter {
+    fn count_tick(&mut self, progress_count: u64) {
+        let has_progress = std::mem::replace(&mut self.seen_progress_count, progress_count) != progress_count;
+        self.tick_count = if has_progress { 0 } else { self.tick_count + 1 };
+    }
+}
+
+/// What a connection that waits for its node has seen.
+pub(in crate::state) struct Silence {
+    pub(in crate::state) node: NodeId,
+    /// The time without progress on any connection to the node, and on any connection at all.
+    pub(in crate::state) node_duration: Duration,
+    pub(in crate::state) client_duration: Duration,
+    /// Whether the stall timeout applies to what it waits for.
+    pub(in crate::state) may_stall: bool,
+    pub(in crate::state) is_connecting: bool,
+}
+
+impl Connection {
+    fn end_silence(&mut self) {
+        (self.silent_ticks, self.node_silence.tick_count, self.client_silence.tick_count) = (0, 0, 0);
+    }
+}
 
 impl ConnectionPool {
     /// Marks the node's connections that owe a reply as stalled. If another one is open, removes the breaker's ping
@@ -54,44 +84,46 @@ impl ConnectionPool {
 
     pub(in crate::state) fn record_progress(&mut self, id: ConnectionId) {
         let connection = self.connections.get_mut(&id).expect("the connection exists");
-        (connection.silent_ticks, connection.node_silent_ticks, connection.has_stalled) = (0, 0, false);
+        connection.end_silence();
+        connection.has_stalled = false;
+        self.progress_count += 1;
         self.nodes.get_mut(&connection.node).into_iter().for_each(|node| node.progress_count += 1);
     }
 
-    /// Counts a tick. Unless the connection waits for nothing, returns its node and whether that has stalled.
-    pub(in crate::state) fn handle_tick(
-        &mut self,
-        id: ConnectionId,
-        has_progress: bool,
-    ) -> Option<(NodeId, bool)> {
+    /// Counts a tick. Returns `None` if the connection waits for nothing.
+    pub(in crate::state) fn handle_tick(&mut self, id: ConnectionId, has_progress: bool) -> Option<Silence> {
         let connection = self.connections.get_mut(&id)?;
         connection.is_watched = false;
         let (node_id, phase) = (connection.node, connection.phase);
         let node = self.nodes.get(&node_id)?;
         if matches!(phase, Phase::Closing(_)) || !connection.table.awaits_reply() && phase == Phase::Open {
-            (connection.silent_ticks, connection.node_silent_ticks, connection.has_stalled) = (0, 0, false);
+            connection.end_silence();
+            connection.has_stalled = false;
             self.close_retired_connections(node_id);
             return None;
         }
-        let has_node_progress = connection.seen_progress_count != node.progress_count;
-        connection.seen_progress_count = node.progress_count;
-        connection.node_silent_ticks = if has_node_progress { 0 } else { connection.node_silent_ticks + 1 };
+        connection.node_silence.count_tick(node.progress_count);
+        connection.client_silence.count_tick(self.progress_count);
         connection.silent_ticks += 1;
         if has_progress && phase == Phase::Connecting {
             // The kernel of a paused node also accepts connections, so this must not delay the stall of another one.
-            (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
+            connection.end_silence();
+            self.progress_count += 1;
         } else if has_progress {
             self.record_progress(id);
         }
         let connection = &self.connections[&id];
-        let stall_timeout =
-            self.settings.stall_timeout.max(self.get_min_round_trip(node_id) * MIN_STALL_ROUND_TRIPS);
         let is_dead = TICK * connection.silent_ticks >= self.settings.get_connection_timeout();
-        let is_stalled = TICK * connection.node_silent_ticks >= stall_timeout
-            && (is_dead && !connection.has_stalled || connection.table.has_request(Pending::is_read));
+        let silence = Silence {
+            node: node_id,
+            node_duration: TICK * connection.node_silence.tick_count,
+            client_duration: TICK * connection.client_silence.tick_count,
+            may_stall: is_dead && !connection.has_stalled || connection.table.has_request(Pending::is_read),
+            is_connecting: phase == Phase::Connecting,
+        };
         if is_dead {
             self.close_connection(id, Reason::NodeStalled);
         }
-        Some((node_id, is_stalled))
+        Some(silence)
     }
 }

@@ -24,24 +24,24 @@ pub(super) enum StallDecision {
     Avoid,
     /// The node is silent, and may answer before this time.
     WaitUntil(Timestamp),
-    /// The node answers again, and the read has the time for another such stall.
+    /// The node answers again.
     Ask,
 }
 
 /// Decides on `node` for a block that the other candidates lack.
 pub(super) fn decide_on_stall(node: NodeId, blocks: &mut Blocks, context: &Context) -> StallDecision {
-    let stall = context.health.find_stall(node, context.now).filter(|_| blocks.stops_at_hole());
-    let Some(Stall { detected_at, ended_at }) = stall else { return StallDecision::Avoid };
-    let block_count = blocks.count_remaining_blocks();
-    let (request, stall_timeout) = (blocks.request(), context.settings.stall_timeout);
-    let remaining_time = (blocks.deadline().duration_since(detected_at) + stall_timeout).min(request.timeout);
-    // At most one stall timeout for each second, so a lower setting lowers this limit too.
-    let time_limit = remaining_time.mul_f64(MAX_TIME_SHARE.min(stall_timeout.as_secs_f64()));
-    let compute_end_time = |limit: Duration| detected_at + limit.saturating_sub(stall_timeout);
-    if let Some(time) = ended_at {
-        return if time < compute_end_time(time_limit) { StallDecision::Ask } else { StallDecision::Avoid };
+    let Some(Stall { started_at, ended_at }) = context.health.find_stall(node, context.now) else {
+        return StallDecision::Avoid;
+    };
+    if ended_at.is_some() {
+        return StallDecision::Ask;
+    } else if !blocks.stops_at_hole() {
+        return StallDecision::Avoid;
     }
-    let token_count = block_count * request.keys.identity().block_tokens();
-    let end_time = compute_end_time(time_limit.min(COMPUTE_TIME_PER_TOKEN.mul_f64(token_count as f64)));
+    let token_count = blocks.count_remaining_blocks() * blocks.request().keys.identity().block_tokens();
+    let remaining_time = blocks.deadline().duration_since(started_at).min(blocks.request().timeout);
+    // At most one stall timeout for each second, so a lower setting lowers this limit too.
+    let time_limit = remaining_time.mul_f64(MAX_TIME_SHARE.min(context.settings.stall_timeout.as_secs_f64()));
+    let end_time = started_at + time_limit.min(COMPUTE_TIME_PER_TOKEN.mul_f64(token_count as f64));
     if context.now < end_time { StallDecision::WaitUntil(end_time) } else { StallDecision::Avoid }
 }
