@@ -129,8 +129,9 @@ pub struct ReserveRequest {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
     /// Answered by [`Reply::Pong`], also by a fenced node. Its payload is up to `payload_bytes` zeros, at most
-    /// [`MAX_PING_BYTES`](crate::limits::MAX_PING_BYTES), which wait for no queued get. A node sends them only
-    /// during a trial of its link's limit.
+    /// [`MAX_PING_BYTES`](crate::limits::MAX_PING_BYTES), which wait for no queued get. A node sends that many only
+    /// during a trial of its link's limit. Fewer are a *sample*, which it sends whatever its limit, omits once several
+    /// hosts have asked for one, or rejects as [`Rejection::Overloaded`].
     Ping { payload_bytes: u32 },
     /// Answered by [`Reply::Ring`], also by a fenced node.
     GetRing,

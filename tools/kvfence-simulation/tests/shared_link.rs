@@ -202,14 +202,9 @@ fn count_opened_breakers(seed: u64) -> u64 {
 
 /// See `journal/bugs/full-client-link-opens-breakers.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn full_link_of_the_only_reader_opens_no_breaker() {
     for seed in 0..32 {
-        assert_eq!(
-            count_opened_breakers(seed),
-            0,
-            "known issue: a node states its share of a client's link as its own limit; seed {seed}"
-        );
+        assert_eq!(count_opened_breakers(seed), 0, "seed {seed}");
     }
 }
 

@@ -161,7 +161,6 @@ fn slow_link_of_one_client_costs_another_one_no_hit() {
 
 /// No other host's trial can refute the limit, and the other nodes' recent rates are from before the change.
 #[test]
-#[should_panic(expected = "known issue")]
 fn slow_link_of_the_only_client_opens_no_breaker() {
     let (mut cluster, group) = start_filled_cluster(0, Settings::new(3).node_link);
     let (world, client_host) = (&mut cluster.world, cluster.hosts[2] + 1);
@@ -172,10 +171,7 @@ fn slow_link_of_the_only_client_opens_no_breaker() {
     }
     let counts = world.take_event_counts();
     assert!(counts.contains_key("link notices"), "{counts:?}");
-    assert!(
-        !counts.contains_key("breakers opened for slow nodes"),
-        "known issue: a trial passes the same client link as the gets that set the limit"
-    );
+    assert!(!counts.contains_key("breakers opened for slow nodes"), "{counts:?}");
 }
 
 /// Returns the longest restore of twelve clients that starts within 10 s after `create_fault` on one of nine nodes.

@@ -303,7 +303,7 @@ impl State {
             },
             Timer::StallWait => self.wake_stall_waiters(),
             Timer::Connect(node) => pool.handle_timeout(node),
-            Timer::SlowLink(node) => self.context.update_breaker(node, |breaker| breaker.handle_slow_link()),
+            Timer::SlowLink(node) => self.confirm_slow_link(node),
             Timer::Links => self.check_links(),
             Timer::Progress => self.share_progress(),
             Timer::Reports => self.send_reports(),

@@ -22,7 +22,7 @@ pub(super) enum Timer {
     Connect(NodeId),
     /// The limits that nodes state for their links are compared with other nodes' rates, and tested.
     Links,
-    /// The node's breaker opens, because a trial has not raised the limit of its link.
+    /// No trial has raised the limit of the node's link. The client tests its own link, and then opens the breaker.
     SlowLink(NodeId),
     /// The client tells the other clients on its link about its progress.
     Progress,

@@ -17,6 +17,7 @@ mod link_monitor;
 mod link_queue;
 mod overload;
 mod path;
+mod samples;
 mod shares;
 mod state;
 mod thread;
@@ -24,6 +25,7 @@ mod types;
 mod uploads;
 
 pub use admission::{Decision, Demand, Load};
+pub use samples::SampleDecision;
 pub use shares::{MOVE_TENANT, Tenant};
 pub use state::Scheduler;
 pub use types::{ConnectionId, Delivery, Route, SendGrant, SendResult, TransferId};

@@ -1,8 +1,10 @@
-//! Decides which links are slow, from nothing but the nodes' statements. See `journal/link-statements.md`.
+//! Decides which links are slow, from the nodes' statements. See `journal/link-statements.md`.
 //!
 //! A node announces its link's *limit* once that has made gets late. The client then asks a few random nodes, the
-//! *references*, for their recent rates. Its own transfers play no part, so all clients reach the same verdict,
-//! whatever their calls and their own links.
+//! *references*, for their recent rates. Its own calls play no part, so all clients reach the same verdict.
+//!
+//! The limit may be that of the client's own link, and then no trial raises it. So a verdict opens the breaker only
+//! after a *sample*: zeros from another node that have arrived much faster than that limit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,12 +32,24 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// It grows up to this for each member. Clients grow with the members, and one client's trial serves them all.
 const MAX_CHECK_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(500);
 
+/// Returns the time within which a sample of `byte_count` bytes is much faster than `limit`.
+pub(in crate::state) fn compute_sample_time(byte_count: usize, limit: u64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / limit.max(1) as f64 / SLOW_LINK_FACTOR)
+}
+
+/// The verdict that a link is slow.
+struct SlowLink {
+    found_at: Timestamp,
+    sample_count: usize,
+    /// When a sample was fast.
+    sampled_at: Option<Timestamp>,
+}
+
 #[derive(Default)]
 pub(in crate::state) struct Links {
     /// In bytes per second, as are all rates.
     limits: BTreeMap<NodeId, u64>,
-    /// Each with the time of that verdict.
-    slow_nodes: BTreeMap<NodeId, Timestamp>,
+    slow_nodes: BTreeMap<NodeId, SlowLink>,
     /// The recent rate of each reference of the last check, once it has answered.
     references: BTreeMap<NodeId, Option<u64>>,
     checked_at: Option<Timestamp>,
@@ -103,17 +117,44 @@ impl Links {
         }
         for &(node, is_slow) in &changes {
             self.check_interval = MIN_CHECK_INTERVAL;
-            _ = if is_slow { self.slow_nodes.insert(node, now) } else { self.slow_nodes.remove(&node) };
+            let link = SlowLink { found_at: now, sample_count: 0, sampled_at: None };
+            _ = if is_slow { self.slow_nodes.insert(node, link) } else { self.slow_nodes.remove(&node) };
         }
         changes
     }
 
-    /// Returns when to open the breaker of `node`, whose link is slow.
-    pub(in crate::state) fn compute_confirmation_time(&self, node: NodeId) -> Timestamp {
+    /// Returns the number of earlier samples for `node`, if another one is due.
+    pub(in crate::state) fn start_sample(&mut self, node: NodeId, now: Timestamp) -> Option<usize> {
+        self.find_first_sample_time(node).filter(|&time| now >= time)?;
+        let link = self.slow_nodes.get_mut(&node).filter(|link| link.sampled_at.is_none())?;
+        link.sample_count += 1;
+        Some(link.sample_count - 1)
+    }
+
+    /// Records that a sample for `node` has arrived in time.
+    pub(in crate::state) fn record_fast_sample(&mut self, node: NodeId, now: Timestamp) {
+        self.slow_nodes.entry(node).and_modify(|link| _ = link.sampled_at.get_or_insert(now));
+    }
+
+    pub(in crate::state) fn has_fast_sample(&self, node: NodeId) -> bool {
+        self.slow_nodes.get(&node).is_some_and(|link| link.sampled_at.is_some())
+    }
+
+    /// Returns when to ask for the first sample for `node`, or after a fast one, when to open its breaker. The trial
+    /// beside that sample has time to raise the limit.
+    pub(in crate::state) fn find_confirmation_time(&self, node: NodeId) -> Option<Timestamp> {
+        match self.slow_nodes.get(&node)? {
+            SlowLink { sampled_at: Some(time), .. } => Some(*time + MIN_CONFIRMATION_TIME),
+            SlowLink { sample_count: 0, .. } => self.find_first_sample_time(node),
+            _ => None,
+        }
+    }
+
+    fn find_first_sample_time(&self, node: NodeId) -> Option<Timestamp> {
         let (faster_count, count) =
-            self.count_faster(node, self.limits[&node] as f64 * VERY_SLOW_LINK_FACTOR, false);
-        self.slow_nodes[&node]
-            + if faster_count * 2 > count { MIN_CONFIRMATION_TIME } else { MAX_CONFIRMATION_TIME }
+            self.count_faster(node, self.find_limit(node)? as f64 * VERY_SLOW_LINK_FACTOR, false);
+        let duration = if faster_count * 2 > count { MIN_CONFIRMATION_TIME } else { MAX_CONFIRMATION_TIME };
+        Some(self.slow_nodes.get(&node)?.found_at + (duration - MIN_CONFIRMATION_TIME))
     }
 
     /// A reference that has not answered counts for the current verdict.
@@ -172,7 +213,13 @@ mod tests {
             let mut links = Links::default();
             links.record_statement(LIMITED, 100, Some(100), NOW);
             assert!(check_rates(&mut links, &[rate; 5]));
-            assert_eq!(links.compute_confirmation_time(LIMITED), NOW + expected);
+            let sample_time = NOW + (expected - MIN_CONFIRMATION_TIME);
+            assert_eq!(links.find_confirmation_time(LIMITED), Some(sample_time));
+            assert_eq!(links.start_sample(LIMITED, sample_time), Some(0));
+            assert_eq!(links.find_confirmation_time(LIMITED), None);
+            links.record_fast_sample(LIMITED, sample_time);
+            assert_eq!(links.find_confirmation_time(LIMITED), Some(NOW + expected));
+            assert_eq!(links.start_sample(LIMITED, NOW + expected), None);
         }
     }
 

@@ -15,7 +15,7 @@ pub(super) use breaker::{BreakerAction, Cause, CircuitBreaker, Stall, Verdict};
 use kvfence_core::message::Commit;
 use kvfence_core::time::Timestamp;
 use links::Links;
-pub(super) use links::REFERENCE_COUNT;
+pub(super) use links::{REFERENCE_COUNT, compute_sample_time};
 use overload::OverloadDetector;
 use stall_timeout::{PeakDelay, compute_stall_timeout};
 

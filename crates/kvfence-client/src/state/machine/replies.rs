@@ -306,6 +306,11 @@ impl State {
                 self.apply_pong(origin, has_lease)
             }
             (Pending::Ping, _) => self.apply_pong(origin, true),
+            (Pending::Sample { slow_node, deadline }, reply) => {
+                if let (Some(deadline), Reply::Pong { .. }) = (deadline, reply) {
+                    self.handle_sample(slow_node, deadline);
+                }
+            }
             // A client that has made no call has no other round trips to judge a recovered link's pings by.
             (Pending::LinkRate, _) => {
                 let now = self.context.now;

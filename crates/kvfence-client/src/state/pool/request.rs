@@ -9,7 +9,7 @@ use kvfence_core::message::{Commit, Reply};
 use kvfence_core::time::Timestamp;
 
 use crate::outcome::Reason;
-use crate::state::action::CallId;
+use crate::state::action::{CallId, NodeId};
 
 /// What a node said about one block, before the final check.
 pub(in crate::state) enum Answer {
@@ -71,6 +71,11 @@ pub(in crate::state) enum Pending {
     /// A ping whose reply matters only for its ring version.
     RingVersion,
     LinkRate,
+    /// A ping for zeros from a reference. The last one of a sample has the time by which it must end.
+    Sample {
+        slow_node: NodeId,
+        deadline: Option<Timestamp>,
+    },
     Ring {
         attempt_id: u64,
     },
@@ -104,7 +109,12 @@ impl Pending {
             Self::Reserve(reserve) => (&reserve.call, RequestKind::Reserve, reserve.indexes.clone()),
             Self::Ages { call, indexes } => (call, RequestKind::Ages, indexes.clone()),
             Self::Commit { call, index, .. } => (call, RequestKind::Commit, vec![*index]),
-            Self::Recheck { .. } | Self::Ping | Self::RingVersion | Self::LinkRate | Self::Ring { .. } => {
+            Self::Recheck { .. }
+            | Self::Ping
+            | Self::RingVersion
+            | Self::LinkRate
+            | Self::Sample { .. }
+            | Self::Ring { .. } => {
                 return None;
             }
         };
@@ -146,7 +156,7 @@ impl Pending {
                     && outcomes.len() == accepted_count.saturating_sub(reserve.context_count)
             }
             (Self::Commit { .. }, Reply::Committed { .. })
-            | (Self::Ping | Self::RingVersion, Reply::Pong { .. })
+            | (Self::Ping | Self::RingVersion | Self::Sample { .. }, Reply::Pong { .. })
             | (Self::LinkRate, Reply::LinkRate { .. })
             | (Self::Ring { .. }, Reply::Ring { .. })
             | (_, Reply::Rejected(_)) => true,

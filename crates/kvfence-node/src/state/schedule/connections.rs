@@ -41,6 +41,7 @@ impl Scheduler {
             link_queue: LinkQueue::default(),
             monitor: LinkMonitor::default(),
             overload: Overload::default(),
+            samples: Default::default(),
             move_bytes: 0,
             uploads: Uploads::default(),
             hosts: Slab::new(),

@@ -35,9 +35,9 @@ const MAX_BURST_BYTES: u64 = 1 << 20;
 /// The episodes of the recent rate. They are few, so that it follows a change of all links before any node has a limit.
 const RECENT_EPISODE_COUNT: usize = 16;
 /// The zeros of all trials end this long after the first one. That holds a [`PERIOD`] behind the one with a shaper's burst.
-const TRIAL_DURATION: Duration = Duration::from_millis(500);
+pub(super) const TRIAL_DURATION: Duration = Duration::from_millis(500);
 /// The next trial begins no earlier, so that clients together leave most of the link to gets and moves.
-const TRIAL_INTERVAL: Duration = Duration::from_millis(1500);
+pub(super) const TRIAL_INTERVAL: Duration = Duration::from_millis(1500);
 
 /// The payload for one host from its first grant until it has no backlog, or for one [`PERIOD`].
 #[derive(Clone, Copy)]

@@ -13,6 +13,7 @@ use super::link_monitor::{Episode, LinkMonitor};
 use super::link_queue::LinkQueue;
 use super::overload::Overload;
 use super::path::Path;
+use super::samples::Samples;
 use super::shares::{ShareId, Shares};
 use super::thread::Thread;
 use super::types::{ConnectionId, TransferId};
@@ -51,6 +52,7 @@ pub struct Scheduler {
     pub(super) link_queue: LinkQueue,
     pub(super) monitor: LinkMonitor,
     pub(super) overload: Overload,
+    pub(super) samples: Samples,
     /// The bytes of moves in the link's window.
     pub(super) move_bytes: u64,
     pub(super) uploads: Uploads,

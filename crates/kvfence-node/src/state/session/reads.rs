@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use kvfence_core::limits::MAX_PING_BYTES;
 use kvfence_core::message::redirects::Redirection;
 use kvfence_core::message::{Admission, Batch, DiskProbe, Purpose, Rejection, Reply};
 use kvfence_core::time::Timestamp;
@@ -12,7 +13,7 @@ use super::redirects::Redirector;
 use super::transfer::{Transfer, check_read};
 use super::transfer_queue::TransferQueue;
 use crate::state::node::NodeState;
-use crate::state::schedule::{Decision, Demand, Scheduler};
+use crate::state::schedule::{Decision, Demand, SampleDecision, Scheduler};
 use crate::state::store::FoundCopy;
 
 pub(super) struct GetRequest {
@@ -140,15 +141,27 @@ pub(super) fn admit_ping(
     payload_bytes: usize,
     now: Timestamp,
 ) -> Result<Option<Reply>, Rejection> {
-    let Some(ends_at) = transfers.scheduled().update(now, Scheduler::join_trial) else {
-        return Ok(Some(Reply::Pong { grant: node.get_grant(now) }));
+    let is_trial = payload_bytes == MAX_PING_BYTES;
+    let ends_at = if is_trial {
+        transfers.scheduled().update(now, Scheduler::join_trial)
+    } else {
+        match transfers.scheduled().update(now, Scheduler::decide_on_sample) {
+            SampleDecision::SendUntil(time) => Some(time),
+            SampleDecision::Unneeded => None,
+            SampleDecision::Refused => return Err(Rejection::Overloaded),
+        }
     };
+    let Some(ends_at) = ends_at else { return Ok(Some(Reply::Pong { grant: node.get_grant(now) })) };
     let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
     let block_count = usize::from(!transfers.is_full());
     let demand = Demand { tenant: None, block_bytes: payload_bytes as u64, block_count, max_wait, timeout };
     let Decision { block_count: 1, transfer, .. } = transfers.admit(demand, now) else {
         return Err(Rejection::Overloaded);
     };
-    transfers.insert(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes, ends_at });
+    transfers.insert(
+        transfer,
+        request_id,
+        Transfer::Ping { remaining_bytes: payload_bytes, ends_at, is_trial },
+    );
     Ok(None)
 }

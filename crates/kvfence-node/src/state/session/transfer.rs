@@ -39,6 +39,8 @@ pub(super) enum Transfer {
     Ping {
         remaining_bytes: usize,
         ends_at: Timestamp,
+        /// Whether the zeros also end with the link's limit.
+        is_trial: bool,
     },
 }
 
@@ -85,11 +87,11 @@ impl Transfer {
         now: Timestamp,
         mut emit: impl FnMut(Reply, Option<Payload>),
     ) -> usize {
-        let (remaining_bytes, ends_at) = match self {
+        let (remaining_bytes, ends_at, is_trial) = match self {
             Self::Get(get) => return get.emit_replies((node, disk_waits), max_bytes, now, emit),
-            Self::Ping { remaining_bytes, ends_at } => (remaining_bytes, ends_at),
+            Self::Ping { remaining_bytes, ends_at, is_trial } => (remaining_bytes, ends_at, *is_trial),
         };
-        if now >= *ends_at || node.scheduler().get_link_limit().is_none() {
+        if now >= *ends_at || is_trial && node.scheduler().get_link_limit().is_none() {
             *remaining_bytes = 0;
         }
         let byte_count = max_bytes.min(*remaining_bytes);

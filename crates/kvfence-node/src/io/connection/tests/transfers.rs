@@ -115,7 +115,10 @@ async fn a_ping_gets_its_zeros_while_the_link_has_a_limit_and_its_pong_also_from
     let node = TestNode::start(2 * MIB).await;
     let mut client = node.connect().await;
     node.node.set_lease(None);
-    assert_eq!(client.call(Request::Ping { payload_bytes: 1 }).await, Reply::Pong { grant: None });
+    assert_eq!(
+        client.call(Request::Ping { payload_bytes: MAX_PING_BYTES as u32 }).await,
+        Reply::Pong { grant: None }
+    );
     limit_link(&node);
     assert!(matches!(client.receive().await, Reply::LinkRate { limit: Some(_), .. }));
     for payload_bytes in [1, 300_000, MAX_PING_BYTES as u32] {
