@@ -157,6 +157,52 @@ fn stall_timeout_grows_to_at_most_four_times_its_setting() {
     assert_result(fixture.restore_chain(SECOND), Some(Reason::NodeStalled), 800..850);
 }
 
+/// Starts a store of new blocks with `timeout`, and pauses their first node `delay` later. Returns the blocks.
+fn pause_node_in_store(
+    fixture: &mut Fixture,
+    timeout: Duration,
+    delay: Duration,
+    pause: Duration,
+) -> KeyChain {
+    let (world, hosts) = (&mut fixture.cluster.world, &fixture.cluster.hosts);
+    let keys = derive_keys(1, BLOCK_COUNT + 1);
+    let counts = Vec::from_iter(hosts.iter().map(|&host| (host, world.count_blocks(host))));
+    world.run_call(fixture.client, Store, keys.slice(..1));
+    (fixture.host, _) = counts.into_iter().find(|&(host, count)| world.count_blocks(host) > count).unwrap();
+    world.inject_fault(Fault::SetLink(hosts[7] + 1, Link::from_gigabits(2.0)));
+    fixture.start_call(Store, keys.slice(1..), timeout);
+    fixture.cluster.world.run_for(delay);
+    fixture.pause_node(pause);
+    keys.slice(1..)
+}
+
+#[test]
+fn store_that_begins_in_a_pause_uses_a_substitute_after_the_stall_timeout() {
+    let mut fixture = Fixture::start();
+    pause_node_in_store(&mut fixture, SECOND, Duration::ZERO, 20 * SECOND);
+    let record = fixture.wait_for_call();
+    assert_result(record, None, 200..300);
+    assert_eq!(record.successful_blocks, BLOCK_COUNT);
+}
+
+#[test]
+fn pause_within_an_upload_delays_only_that_store() {
+    let mut fixture = Fixture::start();
+    let keys = pause_node_in_store(&mut fixture, SECOND, MILLISECOND, 20 * SECOND);
+    assert_result(fixture.wait_for_call(), None, 950..1010);
+    fixture.start_call(Store, keys, SECOND);
+    let record = fixture.wait_for_call();
+    assert_result(record, None, 0..100);
+    assert_eq!(record.successful_blocks, BLOCK_COUNT);
+}
+
+#[test]
+fn store_with_time_left_outlasts_a_pause_within_its_upload() {
+    let mut fixture = Fixture::start();
+    pause_node_in_store(&mut fixture, LONG_TIMEOUT, MILLISECOND, 1500 * MILLISECOND);
+    assert_eq!(fixture.wait_for_call().successful_blocks, BLOCK_COUNT);
+}
+
 #[test]
 fn long_pause_delays_reads_only_for_a_fifth_of_their_timeout_from_its_start() {
     let mut fixture = Fixture::start();

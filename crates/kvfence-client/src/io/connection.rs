@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,8 @@ pub(super) struct ConnectionTask<S> {
     acknowledgement_timeout: Duration,
     /// Whether payload has moved or the handshake has advanced since the last tick.
     has_progress: Arc<AtomicBool>,
+    /// Set once the connection is open.
+    send_queue: OnceLock<SendQueue>,
 }
 
 impl<S: EventSink> ConnectionTask<S> {
@@ -57,6 +59,7 @@ impl<S: EventSink> ConnectionTask<S> {
             ping_queued,
             acknowledgement_timeout,
             has_progress,
+            send_queue: OnceLock::new(),
         }
     }
 
@@ -133,6 +136,7 @@ impl<S: EventSink> ConnectionTask<S> {
     ) -> Result<Reason, NetError> {
         let (Connection { receiver, mut sender }, send_queue) =
             Connection::open_observed(address, security, &self.has_progress).await?;
+        _ = self.send_queue.set(send_queue);
         let id = self.id;
         self.sink.post(move |state, now| state.handle_connected(now, id));
         let report_uploads = |uploads: Vec<_>| {
@@ -177,7 +181,12 @@ impl<S: EventSink> ConnectionTask<S> {
         loop {
             self.watch_requested.notified().await;
             tokio::time::sleep(TICK).await;
-            let (id, has_progress) = (self.id, self.has_progress.swap(false, Ordering::Relaxed));
+            let is_draining = self
+                .send_queue
+                .get()
+                .is_some_and(|queue| self.outbox.is_payload_draining(|| queue.count_unacknowledged_bytes()));
+            let (id, has_progress) =
+                (self.id, self.has_progress.swap(false, Ordering::Relaxed) || is_draining);
             self.sink.post(move |state, now| state.handle_tick(now, id, has_progress));
         }
     }

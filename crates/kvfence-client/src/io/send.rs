@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::message::{Request, ReservationId};
@@ -27,6 +27,9 @@ pub(super) struct Outbox {
     frames: Mutex<Vec<(u64, Request)>>,
     uploads: Mutex<VecDeque<(Arc<CallContext>, usize, ReservationId)>>,
     filled: Notify,
+    /// The socket's unacknowledged bytes at the last check; the maximum after a write of payload, and 0 once that has
+    /// been acknowledged.
+    unacknowledged_bytes: AtomicU64,
 }
 
 impl Outbox {
@@ -38,6 +41,15 @@ impl Outbox {
     pub(super) fn push_upload(&self, context: Arc<CallContext>, index: usize, reservation: ReservationId) {
         self.uploads.lock().push_back((context, index, reservation));
         self.filled.notify_one();
+    }
+
+    /// Whether the peer has acknowledged payload since the last call. Small requests do not count, because the kernel
+    /// of a paused node acknowledges those too.
+    pub(super) fn is_payload_draining(&self, count_unacknowledged_bytes: impl FnOnce() -> u64) -> bool {
+        self.unacknowledged_bytes.load(Ordering::Relaxed) > 0 && {
+            let byte_count = count_unacknowledged_bytes();
+            byte_count < self.unacknowledged_bytes.swap(byte_count, Ordering::Relaxed)
+        }
     }
 
     pub(super) async fn send_all(
@@ -104,6 +116,7 @@ impl Outbox {
             self.queue_frames(sender);
             sender.queue(0, &Request::Data { reservation }, chunk.len());
             let is_corked = !ends_batch || chunk.end < range.end;
+            self.unacknowledged_bytes.store(u64::MAX, Ordering::Relaxed);
             send_chunk(sender, context, chunk, is_corked, has_progress).await?;
         }
         copy.into_iter().for_each(|copy| context.stored_copies.insert(index, copy));
@@ -135,4 +148,16 @@ async fn send_chunk(
         has_progress.store(true, Ordering::Relaxed);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn acknowledgements_are_progress_only_until_the_payload_has_left_the_socket() {
+        let outbox = Outbox { unacknowledged_bytes: u64::MAX.into(), ..Outbox::default() };
+        let results = [9000, 9000, 9100, 5000, 0, 100, 0].map(|count| outbox.is_payload_draining(|| count));
+        assert_eq!(results, [true, false, false, true, true, false, false]);
+    }
 }

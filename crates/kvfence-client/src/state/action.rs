@@ -13,6 +13,7 @@ use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::balance::CacheRule;
+use super::health::DELAY_FACTOR;
 use super::link_peers::ProgressReport;
 use crate::config::LookupMode;
 use crate::outcome::{Operation, Reason};
@@ -64,6 +65,11 @@ pub struct ReportSettings {
 }
 
 impl Settings {
+    /// Returns the longest stall timeout for a node with a short round trip.
+    pub(super) fn get_max_stall_timeout(&self) -> Duration {
+        self.stall_timeout.saturating_mul(DELAY_FACTOR)
+    }
+
     /// Returns the silence after which a connection is replaced.
     pub(super) fn get_connection_timeout(&self) -> Duration {
         self.stall_timeout.saturating_mul(10)

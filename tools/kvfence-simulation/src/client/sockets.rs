@@ -98,7 +98,10 @@ impl Client {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         let [outgoing, incoming] = [connection.socket, connection.socket.get_peer()]
             .map(|socket| context.network.get_stream(socket));
-        let offsets = [outgoing.payload_end, incoming.received_bytes.min(incoming.payload_end)];
+        let offsets = [
+            outgoing.payload_end + outgoing.acknowledged_bytes.min(outgoing.payload_end),
+            incoming.received_bytes.min(incoming.payload_end),
+        ];
         std::mem::replace(&mut connection.ticked_offsets, offsets) != offsets
     }
 

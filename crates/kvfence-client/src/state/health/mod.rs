@@ -17,6 +17,7 @@ use kvfence_core::time::Timestamp;
 use links::Links;
 pub(super) use links::{REFERENCE_COUNT, compute_sample_time};
 use overload::OverloadDetector;
+pub(super) use stall_timeout::DELAY_FACTOR;
 use stall_timeout::{PeakDelay, compute_stall_timeout};
 
 use super::action::{NodeId, Settings};
@@ -132,6 +133,11 @@ impl Health {
     /// See [`OverloadDetector::record_delay`].
     pub(super) fn record_delay(&mut self, id: NodeId, delay: Duration, now: Timestamp) {
         self.overload.record_delay(id, delay, now);
+        self.record_peak_delay(id, delay, now);
+    }
+
+    /// Records a `delay` for the stall timeout alone.
+    pub(super) fn record_peak_delay(&mut self, id: NodeId, delay: Duration, now: Timestamp) {
         let node = self.nodes.get_mut(&id).expect("an open connection has a node");
         node.peak_delay.record_delay(delay, self.stall_timeout, now);
     }

@@ -9,7 +9,7 @@ use kvfence_core::time::Timestamp;
 
 /// The timeout is this many times the longest recent delay, up to as many times the setting. It is also at least this
 /// many of a node's shortest round trips.
-const DELAY_FACTOR: u32 = 4;
+pub(in crate::state) const DELAY_FACTOR: u32 = 4;
 /// An older delay no longer counts.
 const MAX_DELAY_AGE: Duration = Duration::from_secs(30);
 

@@ -261,6 +261,8 @@ impl State {
                 Reply::Reserved { grant, accepted_count, outcomes, last_purge, has_max_age },
             ) => {
                 let round_trip = self.context.pool.record_round_trip(connection, sent_at, self.context.now);
+                let delay = round_trip - self.context.pool.get_min_round_trip(responder.node);
+                self.context.health.record_peak_delay(responder.node, delay, self.context.now);
                 let is_node_idle = self.context.pool.is_idle(responder.node);
                 // A block takes one round trip for its reserve, and one for its commit.
                 self.context.upload_window.rate.record_round_trip(2 * round_trip, is_node_idle);

@@ -14,7 +14,7 @@ impl State {
     /// Opens the node's breaker if `silence` is a stall, and returns whether it is.
     pub(super) fn judge_silence(&mut self, silence: &Silence) -> bool {
         let (node, now) = (silence.node, self.context.now);
-        if silence.node_duration < self.context.settings.stall_timeout / 2 || !silence.may_stall {
+        if silence.node_duration < self.context.settings.stall_timeout / 2 || !self.may_stall(silence) {
             return false;
         }
         let min_round_trip = self.context.pool.get_min_round_trip(node);
@@ -38,6 +38,17 @@ impl State {
         let started_at = Timestamp::ZERO + now.duration_since(Timestamp::ZERO + silence.node_duration);
         self.context.update_breaker(node, |breaker| breaker.record_stall(started_at));
         true
+    }
+
+    /// A store whose payload is unanswered keeps waiting, because a stall would leave its commits `unknown`. Once it has
+    /// ended, the next one need not wait too. A proxy can still be passing that payload on, so the longest timeout applies.
+    fn may_stall(&self, silence: &Silence) -> bool {
+        silence.may_stall
+            || silence.node_duration >= self.context.settings.get_max_stall_timeout()
+                && self
+                    .context
+                    .pool
+                    .has_only_obsolete_payload(silence.node, |id| self.calls.contains_key(&id))
     }
 
     /// Pings an idle node while no node sends anything. Returns whether the silence may be that of the client's link:

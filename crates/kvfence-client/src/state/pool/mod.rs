@@ -228,8 +228,7 @@ impl ConnectionPool {
 
     /// Whether a request to the node may have to wait behind payload.
     pub(super) fn has_writes(&self, node: NodeId) -> bool {
-        let is_commit = |pending: &Pending| matches!(pending, Pending::Commit { .. });
-        self.iter_tables(node).any(|table| table.upload_bytes() > 0 || table.has_request(is_commit))
+        self.iter_tables(node).any(|table| table.upload_bytes() > 0 || table.has_payload())
     }
 
     /// Returns the payload that gets expect from the node.

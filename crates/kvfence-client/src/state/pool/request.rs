@@ -130,8 +130,7 @@ impl Pending {
         }
     }
 
-    /// Whether the stall timeout applies. A store's requests can wait behind its own payload, unseen in the
-    /// socket's buffer.
+    /// Whether it is a request of a read, or a breaker's ping.
     pub(in crate::state) fn is_read(&self) -> bool {
         match self {
             Self::Renewal { answer, .. } => !matches!(answer, Answer::Result(_)),

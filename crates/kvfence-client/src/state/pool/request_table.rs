@@ -49,6 +49,11 @@ impl RequestTable {
         self.upload_bytes
     }
 
+    /// Whether a store's payload is being sent, or may not have reached the node's process.
+    pub(in crate::state) fn has_payload(&self) -> bool {
+        !self.uploads.is_empty() || self.has_request(|pending| matches!(pending, Pending::Commit { .. }))
+    }
+
     pub(in crate::state) fn count_load_bytes(&self) -> usize {
         self.download_bytes + self.upload_bytes
     }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::{Connection, ConnectionPool, Pending, Phase};
+use super::{Connection, ConnectionPool, Pending, Phase, RequestKind, RequestTable};
 use crate::outcome::Reason;
-use crate::state::action::{Action, ConnectionId, NodeId, TICK};
+use crate::state::action::{Action, CallId, ConnectionId, NodeId, TICK};
 
 /// Counts the consecutive ticks in which a count of progress has not changed.
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub(in crate::state) struct Silence {
     /// The time without progress on any connection to the node, and on any connection at all.
     pub(in crate::state) node_duration: Duration,
     pub(in crate::state) client_duration: Duration,
-    /// Whether the stall timeout applies to what it waits for.
+    /// Whether the stall timeout applies to what it waits for: a read, or a reserve that follows no payload.
     pub(in crate::state) may_stall: bool,
     pub(in crate::state) is_connecting: bool,
 }
@@ -90,6 +90,19 @@ impl ConnectionPool {
         self.nodes.get_mut(&connection.node).into_iter().for_each(|node| node.progress_count += 1);
     }
 
+    /// Whether the node has unanswered payload, and all of it is of calls for which `is_running` does not hold.
+    pub(in crate::state) fn has_only_obsolete_payload(
+        &self,
+        node: NodeId,
+        is_running: impl Fn(CallId) -> bool,
+    ) -> bool {
+        let blocks = self.iter_tables(node).flat_map(RequestTable::list_blocks);
+        let mut blocks = blocks
+            .filter(|blocks| matches!(blocks.kind, RequestKind::Upload | RequestKind::Commit))
+            .peekable();
+        blocks.peek().is_some() && blocks.all(|blocks| !is_running(blocks.call))
+    }
+
     /// Counts a tick. Returns `None` if the connection waits for nothing.
     pub(in crate::state) fn handle_tick(&mut self, id: ConnectionId, has_progress: bool) -> Option<Silence> {
         let connection = self.connections.get_mut(&id)?;
@@ -118,7 +131,10 @@ impl ConnectionPool {
             node: node_id,
             node_duration: TICK * connection.node_silence.tick_count,
             client_duration: TICK * connection.client_silence.tick_count,
-            may_stall: is_dead && !connection.has_stalled || connection.table.has_request(Pending::is_read),
+            may_stall: is_dead && !connection.has_stalled
+                || connection.table.has_request(Pending::is_read)
+                || connection.table.upload_bytes() > 0
+                    && !self.iter_tables(node_id).any(RequestTable::has_payload),
             is_connecting: phase == Phase::Connecting,
         };
         if is_dead {
