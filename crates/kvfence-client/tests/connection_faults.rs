@@ -1,6 +1,6 @@
 //! A healthy node behind slow or dropped connections, on a virtual clock.
 //!
-//! Each expected failure first checks a control, whose failure has another message. See `journal/bugs/limits-of-failover.md`.
+//! See `journal/bugs/limits-of-failover.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -198,7 +198,6 @@ fn handshake_of_300_ms_is_no_stall_of_the_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn client_uses_a_node_one_second_after_its_connections_were_silently_dropped() {
     let look_up_after_drop = |delay: Duration| {
         let mut driver = Driver::new(TICK);
@@ -211,11 +210,7 @@ fn client_uses_a_node_one_second_after_its_connections_were_silently_dropped() {
         driver.run_lookup()
     };
     assert_eq!(look_up_after_drop(3 * SECOND), Reason::Ok);
-    assert_eq!(
-        look_up_after_drop(SECOND),
-        Reason::Ok,
-        "known issue: the ping uses a connection that a proxy acknowledges and drops"
-    );
+    assert_eq!(look_up_after_drop(SECOND), Reason::Ok);
 }
 
 #[test]

@@ -153,14 +153,16 @@ fn silent_member_gets_one_ping_and_no_ticks_however_many_calls_meet_it() {
     assert_eq!((pinged.len(), watched.len()), (opened_count, 0));
 }
 
-/// Runs one lookup of a block and a minute of timers. The nodes answer nothing; handshakes succeed if `can_connect` is
+/// Runs a minute of timers, and a lookup of one block at the start of each of `call_seconds`. The nodes answer nothing; handshakes succeed if `can_connect` is
 /// set, and fail otherwise. Returns the seconds in which a connection to the block's first node was opened.
-fn list_connect_seconds(can_connect: bool) -> Vec<u32> {
+fn list_connect_seconds(can_connect: bool, call_seconds: &[u32]) -> Vec<u32> {
     let (mut state, lookup) = (create_state_with_ring(), create_lookup(0));
-    state.handle_call(NOW, CallRequest { keys: lookup.keys.slice(..1), ..lookup });
     let (mut first_address, mut watched, mut seconds) = (None, Vec::new(), Vec::new());
     for tick_index in 0..6000 {
         let now = NOW + TICK * tick_index;
+        if call_seconds.iter().any(|second| second * 100 == tick_index) {
+            state.handle_call(now, CallRequest { keys: lookup.keys.slice(..1), started_at: now, ..lookup });
+        }
         state.handle_timeout(now);
         watched.drain(..).for_each(|connection| state.handle_tick(now, connection, false));
         while let Some(action) = state.poll_action() {
@@ -185,12 +187,17 @@ fn list_connect_seconds(can_connect: bool) -> Vec<u32> {
 
 #[test]
 fn connection_to_a_silent_member_is_replaced_only_after_the_retry_delay() {
-    assert_eq!(list_connect_seconds(true), [0, 23]);
+    assert_eq!(list_connect_seconds(true, &[0]), [0, 23]);
+}
+
+#[test]
+fn read_that_needs_a_silent_member_replaces_its_connection_once() {
+    assert_eq!(list_connect_seconds(true, &[0, 1, 2, 3, 9]), [0, 1, 46]);
 }
 
 #[test]
 fn failed_handshakes_are_repeated_at_most_nine_times_in_a_minute() {
-    let seconds = list_connect_seconds(false);
+    let seconds = list_connect_seconds(false, &[0]);
     assert!((5..=9).contains(&seconds.len()) && (1..3).contains(&seconds[1]), "{seconds:?}");
 }
 

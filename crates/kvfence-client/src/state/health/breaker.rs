@@ -65,6 +65,8 @@ impl Cause {
 pub(in crate::state) struct Stall {
     /// When the silence began.
     pub(in crate::state) started_at: Timestamp,
+    /// When a read had the node's connections replaced.
+    pub(in crate::state) reconnected_at: Option<Timestamp>,
     /// When the node answered a ping again.
     pub(in crate::state) ended_at: Option<Timestamp>,
 }
@@ -124,7 +126,7 @@ impl CircuitBreaker {
 
     /// Records that the breaker has just opened for a silence since `started_at`.
     pub(in crate::state) fn record_stall(&mut self, started_at: Timestamp) {
-        self.stall = Some(Stall { started_at, ended_at: None });
+        self.stall = Some(Stall { started_at, reconnected_at: None, ended_at: None });
     }
 
     /// Keeps the breaker open until [`Self::handle_link_recovery`]. The link explains the earlier stalls and those until
@@ -161,6 +163,16 @@ impl CircuitBreaker {
             (self.ping, self.timeout_count) = (Ping::TimedOut, self.timeout_count.saturating_add(1));
             BreakerAction::Reconnect
         }
+    }
+
+    /// Gives up on the first ping of a stall if it is `min_age` old, and returns whether it did. The caller then acts
+    /// as for [`BreakerAction::Reconnect`].
+    pub(in crate::state) fn expire_first_ping(&mut self, min_age: Duration, now: Timestamp) -> bool {
+        let is_due =
+            self.timeout_count == 0 && matches!(self.ping, Ping::Sent(time) if now >= time + min_age);
+        let Some(stall) = self.stall.as_mut().filter(|_| is_due) else { return false };
+        stall.reconnected_at = Some(now);
+        self.handle_timeout(now) == BreakerAction::Reconnect
     }
 
     /// Schedules a ping, unless one is outstanding.

@@ -162,6 +162,11 @@ impl Health {
         self.overload.record_stall(id, now);
     }
 
+    /// A reply that takes this much longer than usual is late.
+    pub(super) fn late_threshold(&self) -> Duration {
+        self.late_threshold
+    }
+
     pub(super) fn get_wait(&self, id: NodeId) -> Duration {
         self.nodes.get(&id).map_or(Duration::ZERO, |node| node.wait)
     }
