@@ -14,5 +14,5 @@ It now writes to the first free one of seven fallback paths, and reads and delet
 The damaged file keeps its space until an operator deletes it, and release 0.4.0 does not read a fallback path. A temporary name with a rename would cover the power loss, but no later damage, and would leave the same problem at that name.
 Test: `checkpoint_with_a_damaged_start_costs_only_one_restart`.
 
-**Open: other file types.** An independent tester (a model) got 0 of 800 hits after a restart with a directory or a dangling link at `PATH.checkpoint`. `save_records` takes the first path without a regular file, and cannot create it.
-`checkpoint_uses_a_fallback_path_beside_a_directory` is the expected failure. The fix also needs another fault for `damaged_or_unwritable_checkpoint_leaves_an_empty_node_that_works`, which uses a directory.
+**Later: other file types.** An independent tester (a model) got 0 of 800 hits after a restart with a directory or a dangling link at `PATH.checkpoint`. `save_records` takes the first path without a regular file, and cannot create it.
+The node now takes the first path at which nothing exists. The test is `checkpoint_uses_a_fallback_path_beside_a_directory`. `damaged_or_unwritable_checkpoint_leaves_an_empty_node_that_works` used one directory as its fault, and now has one at each of the 8 paths.

@@ -47,15 +47,17 @@ pub async fn run_node(
     on_ready: impl FnOnce(&NodeInfo),
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    run_reloadable_node(config, None, on_ready, shutdown).await
+    run_reloadable_node(config, None, on_ready, shutdown, std::future::pending()).await
 }
 
-/// Like [`run_node`], with the policies of [`watch_config_file`](crate::watch_config_file).
+/// Like [`run_node`], with the policies of [`watch_config_file`](crate::watch_config_file). If `abort` completes
+/// before the node has left the ring, the node only writes its checkpoint, and fails with that error.
 pub async fn run_reloadable_node(
     mut config: NodeConfig,
     watched_policies: Option<Watched<Policies>>,
     on_ready: impl FnOnce(&NodeInfo),
     shutdown: impl Future<Output = ()>,
+    abort: impl Future<Output = anyhow::Error>,
 ) -> anyhow::Result<()> {
     // Log rotation and reload commands send SIGHUP, which would otherwise end the process.
     signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
@@ -151,8 +153,9 @@ pub async fn run_reloadable_node(
             policies.wait_for_change().await;
         }
     };
-    tokio::select! {
-        () = supervise => {}
+    let result = tokio::select! {
+        () = supervise => Ok(()),
+        error = abort => Err(error),
         Err(error) = prefault => return Err(error),
         never = follow_secrets(&node, Membership::clone(&membership), &security_files, client_security) => match never {},
         never = watch_memory_handover(&node, &membership) => match never {},
@@ -160,13 +163,15 @@ pub async fn run_reloadable_node(
         never = follow_policies => match never {},
         never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},
         never = serve_optional_admin => match never {},
-    }
+    };
+    // After an abort, heartbeats would keep the node in the ring while it writes the checkpoint.
+    drop(membership);
     if let Some((checkpoint, disk_tier)) = checkpoint.zip(disk_tier) {
-        // The epoch has not ended if the leave has timed out.
+        // The epoch has not ended after an abort, or if the leave has timed out.
         _ = node.state().end_epoch(read_clock());
         checkpoint.save_records(node.state(), disk_tier).await;
     }
-    Ok(())
+    result
 }
 
 /// Makes the arena resident on other threads, unless it is.

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use kvfence_core::credential::TokenId;
 use kvfence_local::CoordinatorAnnouncement;
-use kvfence_node::{NodeConfig, SecurityFiles, SecurityOptions};
+use kvfence_node::{NodeConfig, NodeInfo, SecurityFiles, SecurityOptions};
 use tokio::sync::{oneshot, watch};
 
 use crate::output::print_json;
@@ -63,24 +63,19 @@ pub fn check_replaced_lists(config: &NodeConfig, definition: &clap::Command) -> 
     Ok(())
 }
 
-/// The first stop signal starts a drain and a leave, and the second ends the process at once.
+/// The first stop signal starts a drain and a leave, and the second ends them. Only the checkpoint follows.
 pub async fn run_node(config: NodeConfig, parse_config: fn(&Path) -> Result<NodeConfig>) -> Result<()> {
     let policies = kvfence_node::watch_config_file(&config, parse_config)?;
     let mut signals = StopSignals::install()?;
     let (request_shutdown, shutdown) = oneshot::channel();
-    let node =
-        kvfence_node::run_reloadable_node(config, policies, |info| announce_server(info.clone()), async {
-            _ = shutdown.await
-        });
-    let forward_signals = async {
+    let abort = async {
         signals.wait_for_signal().await;
         _ = request_shutdown.send(());
         signals.wait_for_signal().await;
+        anyhow!("a second signal stopped the node before it left the ring")
     };
-    tokio::select! {
-        result = node => result,
-        () = forward_signals => bail!("a second signal stopped the node before it left the ring"),
-    }
+    let on_ready = |info: &NodeInfo| announce_server(info.clone());
+    kvfence_node::run_reloadable_node(config, policies, on_ready, async { _ = shutdown.await }, abort).await
 }
 
 pub async fn run_coordinator(options: CoordinatorConfig) -> Result<()> {

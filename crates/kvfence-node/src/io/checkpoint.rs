@@ -289,9 +289,10 @@ impl CheckpointFile {
         }
     }
 
-    /// Writes to the first candidate path that has no regular file. Returns whether it has succeeded.
+    /// Writes to the first candidate path that is unused. Returns whether it has succeeded.
     fn save_records(&self, disk: &SharedState, records: &RetainedRecords) -> bool {
-        let file = self.iter_candidates().find(|file| !file.0.is_file()).unwrap_or_else(|| self.clone());
+        let is_unused = |file: &Self| file.0.symlink_metadata().is_err();
+        let file = self.iter_candidates().find(is_unused).unwrap_or_else(|| self.clone());
         let (started_at, result) = (read_clock(), file.write_file(disk, records));
         let elapsed = read_clock().duration_since(started_at);
         match &result {

@@ -257,7 +257,10 @@ fn damaged_or_unwritable_checkpoint_leaves_an_empty_node_that_works() {
     assert_eq!(fixture.start_node(), "bad_checkpoint");
     fixture.store_chains("third", 0..CHAIN_COUNT);
 
-    std::fs::create_dir(fixture.get_checkpoint_path()).unwrap();
+    let path = fixture.get_checkpoint_path();
+    wait_until("the checkpoint is deleted", || !path.exists());
+    let fallback_paths = (1..=7).map(|number| path.with_added_extension(format!("kvfence-{number}")));
+    fallback_paths.chain([path.clone()]).for_each(|path| std::fs::create_dir(path).unwrap());
     fixture.stop_node();
     assert_eq!(fixture.start_node(), "bad_checkpoint");
 }
@@ -280,10 +283,11 @@ fn checkpoint_with_a_damaged_start_costs_only_one_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the checkpoint has used no fallback path")]
 fn checkpoint_uses_a_fallback_path_beside_a_directory() {
     let mut fixture = Fixture::start_filled("");
-    std::fs::create_dir(fixture.get_checkpoint_path()).unwrap();
+    let path = fixture.get_checkpoint_path();
+    std::fs::create_dir(&path).unwrap();
+    std::os::unix::fs::symlink("missing", path.with_added_extension("kvfence-1")).unwrap();
     fixture.stop_node();
     assert_eq!(fixture.start_node(), "kept", "the checkpoint has used no fallback path");
 }
@@ -459,7 +463,6 @@ fn no_key_outlasts_the_restart_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "the second signal has prevented the checkpoint")]
 fn second_signal_during_a_drain_keeps_the_disk() {
     let mut fixture = Fixture::start(2, "");
     fixture.store_chains("acme", 0..CHAIN_COUNT);
@@ -471,6 +474,21 @@ fn second_signal_during_a_drain_keeps_the_disk() {
         process.get_exit_status().unwrap().is_some()
     });
     assert!(fixture.get_checkpoint_path().is_file(), "the second signal has prevented the checkpoint");
+}
+
+#[test]
+fn node_imports_its_disk_after_a_second_signal() {
+    let mut fixture = Fixture::start_filled("");
+    // The peer has the key once it has checked the node's address.
+    fixture.purge_tenant("unused");
+    let process = &mut fixture.cluster.nodes[0].process;
+    wait_until("the node has exited", || {
+        process.request_termination().unwrap();
+        process.get_exit_status().unwrap().is_some()
+    });
+    fixture.purge_tenant("acme");
+    assert_eq!(fixture.start_node(), "kept");
+    fixture.expect_purged_and_kept_tenants();
 }
 
 #[test]
