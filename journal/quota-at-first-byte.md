@@ -34,5 +34,5 @@ An existing test found a further mistake: the late first byte of a stalled put e
 
 ## Limit
 
-A node recognizes a call's blocks by their insertion time, until their first use. A prefix that an earlier call stored is not among them,
-so a conversation that grows beyond its tenant's quota on one node can lose blocks of that prefix.
+A node recognizes a call's blocks by their insertion time, until their first use. A prefix that an earlier call stored is not among them.
+[A later rule](bugs/conversation-evicts-its-prefix.md) covers that.

@@ -7,4 +7,5 @@
 - **Test.** `blocks_from_disk_evict_no_block_that_the_same_drain_has_moved_to_memory_only`.
 - **Rejected.** `Declined` for those blocks would make the count cover them. But they would still be lost, and the receipt would not carry the receiver's higher age.
 - **Cost.** Up to 1,024 lookups for each such eviction, and the replacement can be a popular block, which is then read from disk once.
-- **Open.** If that search finds no block with a record, the first victim goes, and the log does not count it: `drain_counts_the_blocks_that_it_displaces_from_a_memory_without_records`.
+- **Later.** If that search found no block with a record, the first victim went, and the log did not count it. A second search now looks for a block that was not moved, which is an ordinary eviction.
+  The test is `drain_counts_the_blocks_that_it_displaces_from_a_memory_without_records`. Waiting for the receiver's writes instead would pass only a few blocks in each offer.

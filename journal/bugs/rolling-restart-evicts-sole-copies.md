@@ -11,6 +11,11 @@
 - **Remains.** On disks that already evict, a drain displaces the oldest records as stores do, also if its node returns. `restart_beside_disks_that_evict_loses_no_further_block` is expected to fail.
 - **Cost.** Copies of up to half a segment for each one that is freed, within the write limit. An entry in an ordered set for each duplicate.
 
-**Open: reads during the restart.** An independent tester (a model) lost 836 to 900 of 8,928 blocks on disks that were 70% full while a client restored every prompt, and none without the restores.
-A use clears `is_moved`, so that a popular block outlasts a permanent removal. The next move then evicts a sole copy, and `has_evicted` lets later ones do so too.
-The expected failure is `rolling_restart_evicts_no_sole_copy_while_clients_read_all_blocks`.
+**Later: reads during the restart.** An independent tester (a model) lost 836 to 900 of 8,928 blocks on disks that were 70% full while a client restored every prompt, and none without the restores.
+There were two causes:
+
+- A use cleared `is_moved`, so that a popular block outlasts a permanent removal. Stores then found no moved record to displace. A use now clears it only once `--restart-timeout` has passed since the tier's last move, because until then the sender may return.
+- A use of a moved block that the disk had refused or displaced wrote it like a new one, which evicted a sole copy. With only the first fix, the test still lost 28 of 1,200 blocks. A use now causes no first eviction, as a move does not.
+
+The tests are `rolling_restart_evicts_no_sole_copy_while_clients_read_all_blocks` and `uses_of_moved_records_evict_no_other_record_while_their_sender_may_return`.
+The cost: if a disk first fills within 15 minutes of a join or a permanent removal, it gives up moved blocks that are in use before its own idle ones.

@@ -83,7 +83,7 @@ impl UseHistory {
 /// The block that needs memory, which limits the choice of victims.
 #[derive(Clone, Copy, Debug)]
 pub enum EvictionLimit {
-    /// A new block evicts no earlier block of its own store call, without which it would be of no use.
+    /// A new block evicts no earlier block of its own chain, without which it would be of no use.
     Put(PutContext),
     /// A moved block evicts no block that is more valuable.
     Move(UseHistory),

@@ -38,7 +38,9 @@ mod tests;
 mod writes;
 
 pub use admission::{AdmissionMode, WriteCause};
-pub use config::{Config, ConfigError, ENTRY_BYTES, MAX_DRIVE_COUNT, PARTITION_BYTES};
+pub use config::{
+    Config, ConfigError, DEFAULT_RESTART_TIMEOUT, ENTRY_BYTES, MAX_DRIVE_COUNT, PARTITION_BYTES,
+};
 pub use disk_state::{DiskState, Probe};
 pub use ended_copies::{EndCause, EndedCopy};
 pub use file_state::{FileId, FileState};

@@ -58,6 +58,8 @@ struct Entry {
     /// See [`saturate_position`].
     position: u16,
     last_use_kind: Option<UseKind>,
+    /// Whether another node has handed the block over.
+    is_moved: bool,
 }
 
 /// Blocks behind chain position 65,535 count as equally deep.
@@ -188,6 +190,7 @@ impl<V> HitDensityPolicy<V> {
             position: saturate_position(context.position),
             use_count,
             last_use_kind: None,
+            is_moved: false,
         };
         let version_index = self.versions.assign_index(context.version);
         let tenant_index = self.tenants.add_block(context.version.tenant, size_bytes);
@@ -305,7 +308,7 @@ impl<V> HitDensityPolicy<V> {
             }
             Some(EvictionLimit::Put(context)) => {
                 let queue_indexes = first_queue_index..first_queue_index + CLASS_QUEUE_COUNT;
-                self.replace_own_victim(id, context, family, queue_indexes)
+                self.replace_own_victim(id, context, (family, queue_indexes), ranking)
             }
             None => Some(id),
         }

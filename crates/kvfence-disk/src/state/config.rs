@@ -1,5 +1,7 @@
 //! The tier's sizes and limits.
 
+use std::time::Duration;
+
 use super::secrets::SECRET_BYTES;
 use crate::layout::{DriveLayout, SECTOR_BYTES};
 
@@ -18,6 +20,8 @@ const MIN_INDEX_BYTES: u64 = 16 << 10;
 const MAX_INDEX_BYTES: u64 = 512 << 30;
 /// One page for each reader thread of a drive.
 const FULL_QUEUE_BYTES: u64 = 32 << 20;
+/// The default of [`Config::restart_timeout`].
+pub const DEFAULT_RESTART_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const DEFAULT_DRIVE_WRITES_PER_DAY: u64 = 4;
 const BURST_SECONDS: u64 = 600;
 /// Admission acts only when half of the burst is spent. A burst above this fraction of the drives would let tenants that
@@ -62,6 +66,8 @@ pub struct Config {
     /// The limit of the caller's memory that reads fill at one time. Each drive has an equal share, and can always
     /// run one read.
     pub read_buffer_bytes: u64,
+    /// The time after a move within which its sender may return with its own record.
+    pub restart_timeout: Duration,
     /// Seeds the hash tables. It must be random in production, because clients choose the keys.
     pub seed: u64,
 }
@@ -79,6 +85,7 @@ impl Config {
             max_burst_bytes_when_full: 0,
             first_fill_bytes: 0,
             read_buffer_bytes: (memory_bytes / 64).max(FULL_QUEUE_BYTES.min(memory_bytes / 16)),
+            restart_timeout: DEFAULT_RESTART_TIMEOUT,
             seed,
         };
         config.set_write_limit(config.count_capacity_bytes().div_ceil(86_400 / DEFAULT_DRIVE_WRITES_PER_DAY));

@@ -50,6 +50,8 @@ pub struct DiskState {
     pub(super) counters: Counters,
     /// Whether a full drive or index has cost a record other than a moved one since the state was created.
     pub(super) has_evicted: bool,
+    /// The end of [`Config::restart_timeout`] after the last moved record, until [`Self::check_health`] sees it pass.
+    pub(super) return_deadline: Option<Timestamp>,
     /// See [`Self::get_lost_copy_count`].
     pub(super) lost_copy_count: u64,
     pub(super) ended_copies: VecDeque<EndedCopy>,
@@ -73,6 +75,7 @@ impl DiskState {
             retention: Retention::new(&config),
             counters: Counters::default(),
             has_evicted: false,
+            return_deadline: None,
             lost_copy_count: 0,
             ended_copies: VecDeque::new(),
             maintenance_cursor: 0,
@@ -90,10 +93,10 @@ impl DiskState {
     }
 
     /// Records that a restore or a put named the block, wherever it is and also if it is absent. Reclamation keeps
-    /// used records, and admission learns from the uses that memory missed.
-    pub fn record_use(&mut self, name: BlockName, is_in_memory: bool) {
+    /// used records, and admission learns from the uses that memory missed. Returns whether the block waits for its write.
+    pub fn record_use(&mut self, name: BlockName, is_in_memory: bool) -> bool {
         self.admission.record_use(name, is_in_memory);
-        if let Some(slot) = self.index.find(name) {
+        self.index.find(name).is_some_and(|slot| {
             let record_bytes = self.index.count_record_bytes(slot);
             let entry = self.index.get_mut(slot);
             let log = &mut self.drives[usize::from(entry.drive_index)].log;
@@ -102,10 +105,11 @@ impl DiskState {
                 self.retention.record_use(&name.namespace.tenant, record_bytes, idle_segment_count, log);
             }
             entry.last_use = log.sequence;
-            if entry.is_moved {
+            if entry.is_moved && self.return_deadline.is_none() {
                 log.update_record(&mut self.index, slot, |index| index.get_mut(slot).is_moved = false);
             }
-        }
+            self.index.get(slot).stage != Stage::Stored
+        })
     }
 
     /// Makes the block's entry, written or not, at least as old as `age_origin` says.

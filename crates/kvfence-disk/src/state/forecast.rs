@@ -111,6 +111,11 @@ impl DiskState {
         Some(entry.stage == Stage::Stored && self.drives[usize::from(entry.drive_index)].is_healthy())
     }
 
+    /// Whether the block with `id` has yet to be written, by a healthy drive.
+    pub fn is_write_pending(&self, id: BlockId) -> bool {
+        self.is_write_imminent(id, u64::MAX)
+    }
+
     /// Whether the block with `id` has yet to be written, by a healthy drive with a queue of at most `max_queue_length`.
     /// The queue does not count once a record of several pages has begun.
     pub fn is_write_imminent(&self, id: BlockId, max_queue_length: u64) -> bool {

@@ -58,7 +58,7 @@ pub(super) struct Entry {
     /// Whether the host's memory lacks the block.
     pub(super) is_evicted: bool,
     pub(super) confirmation: Confirmation,
-    /// Whether the block is from another node, which may return with its own record, and has had no use here.
+    /// Whether the block is from another node, and has had no use here since that node can no longer return with its own record.
     pub(super) is_moved: bool,
     serial: u64,
     partition_slot: u32,

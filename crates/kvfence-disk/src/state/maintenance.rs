@@ -26,6 +26,7 @@ impl DiskState {
     /// healthy; they have ended with [`ReadFailure::DriveFailed`](super::ReadFailure::DriveFailed).
     #[must_use]
     pub fn check_health(&mut self, now: Timestamp) -> Vec<WaiterId> {
+        self.return_deadline.take_if(|deadline| now >= *deadline);
         self.drives.iter_mut().for_each(|drive| drive.monitor.update(now));
         self.drives
             .iter_mut()

@@ -38,7 +38,7 @@ pub enum Offer {
     OverTenantLimit,
     /// The record is larger than a segment of every drive.
     TooLarge,
-    /// The block is from another node, and would cause the first eviction.
+    /// The block is not new, and would cause the first eviction.
     Full,
     /// Writes are stopped, or the drive's queue is full.
     Unavailable,
@@ -147,7 +147,10 @@ impl DiskState {
         match self.admit_block(name, &info, cause, limits, now) {
             Ok(drive_index) => {
                 let slot = self.index.insert(name, info, drive_index);
-                self.index.get_mut(slot).is_moved = cause == WriteCause::Move;
+                if cause == WriteCause::Move {
+                    self.index.get_mut(slot).is_moved = true;
+                    self.return_deadline = Some(now + self.config.restart_timeout);
+                }
                 self.drives[drive_index].queue_write(&mut self.index, slot);
                 Offer::Queued
             }
@@ -168,6 +171,11 @@ impl DiskState {
             Some(slot) => self.index.set_evicted(slot, true),
             None => {}
         }
+    }
+
+    /// Like [`Self::cancel_write`], for a block that the host still lends to its write.
+    pub fn keep_write(&mut self, name: BlockName) {
+        self.index.find(name).inspect(|&slot| self.index.set_evicted(slot, true));
     }
 
     /// Whether [`Self::poll_write`] may have something to do.
@@ -292,7 +300,8 @@ impl DiskState {
         if !self.is_writable || self.drives[drive_index].write_queue.length as usize >= queue_limit {
             return Err(Offer::Unavailable);
         }
-        if cause == WriteCause::Move && !self.has_room_for_move(drive_index, record_bytes, 0) {
+        // A block that is used without a record may be a moved one that the disk has refused or displaced.
+        if cause != WriteCause::Commit && !self.has_room_for_move(drive_index, record_bytes, 0) {
             return Err(Offer::Full);
         }
         if self.is_first_fill(drive_index, record_bytes) {

@@ -7,11 +7,9 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use kvfence_disk::io::HEADER_BYTES;
 use kvfence_disk::layout::DriveLayout;
-use kvfence_disk::state::Config;
+use kvfence_disk::state::{Config, DEFAULT_RESTART_TIMEOUT};
 
 use crate::config::policies::parse_rate;
-
-const DEFAULT_RESTART_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// A smaller file would hold no block of 2 MiB, because a record has at most 1/16 of it.
 const MIN_DISK_SIZE: ByteSize = ByteSize::mib(64);
@@ -75,6 +73,7 @@ impl DiskOptions {
         let layouts =
             self.disk.iter().map(|file| DriveLayout::from_size(file.size.0.saturating_sub(HEADER_BYTES)));
         let mut config = Config::new(layouts.collect(), memory.0, seed);
+        config.restart_timeout = self.get_restart_timeout();
         config.validate().context("cannot use --disk")?;
         self.disk_write_limit.inspect(|&rate| config.set_write_limit(rate as u64));
         config.index_bytes = self.disk_index_memory.map_or(config.index_bytes, |size| size.0);

@@ -17,6 +17,7 @@ impl Entry {
             position: saturate_position(history.position),
             use_count: history.use_count_steps as f32 / STEPS_PER_USE,
             last_use_kind: history.is_used.then_some(UseKind::DuplicatePut),
+            is_moved: true,
         }
     }
 }
@@ -34,6 +35,11 @@ impl<V> HitDensityPolicy<V> {
         let blocks = slots.map_while(|slot_index| self.queues.get_slot(slot_index));
         blocks
             .map(move |(id, (entry, value))| (id, ranking.compute_rank(entry), entry.position.into(), value))
+    }
+
+    /// Whether the resident block has its history from another node.
+    pub fn is_moved(&self, id: BlockId) -> bool {
+        self.queues.get(id).is_some_and(|(_, (entry, _))| entry.is_moved)
     }
 
     /// Returns the history of a resident block.

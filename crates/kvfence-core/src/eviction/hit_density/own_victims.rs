@@ -1,31 +1,73 @@
-//! A store call that has to evict its own blocks keeps the leading ones, in whichever order they were committed.
+//! A new block evicts no block that may precede it in its chain, without which it would be of no use. So a chain that
+//! exceeds the memory or a quota keeps its leading blocks, in whichever order they were committed.
 
 use std::ops::Range;
 
-use super::{BlockId, Entry, HitDensityPolicy, PutContext, saturate_position};
+use super::{
+    BY_TENANT, BlockId, CLASS_QUEUE_COUNT, Entry, HitDensityPolicy, PutContext, Ranking, STORE_IDLE_DIVISOR,
+    saturate_position,
+};
+
+impl Entry {
+    /// Until their first use, a call's blocks have the time of its start.
+    fn is_from_store(&self, started_at: Option<u64>) -> bool {
+        self.last_use_kind.is_none() && started_at == Some(self.last_used_at)
+    }
+}
 
 impl<V> HitDensityPolicy<V> {
-    /// Returns `victim`, unless the store call of `context` has inserted it. Then it returns that call's deepest block
-    /// near the fronts of the given queues, if that is deeper than the new block.
+    /// Whether the store call of `context` has inserted the block with `id`, which has had no use since.
+    pub fn is_from_store(&self, id: BlockId, context: PutContext) -> bool {
+        self.queues.get(id).is_some_and(|(_, (entry, _))| entry.is_from_store(self.find_store_start(context)))
+    }
+
+    fn find_store_start(&self, context: PutContext) -> Option<u64> {
+        Some(self.open_stores.get(context.store_id?)?.started_at)
+    }
+
+    /// Returns `victim`, unless the store call of `context` has inserted it or may extend its chain. Then it returns the least
+    /// valuable other block near the fronts of the given queues, or else that call's deepest block, if that is deeper than
+    /// the new block.
     pub(super) fn replace_own_victim(
         &self,
         victim: BlockId,
         context: PutContext,
-        family: usize,
-        queue_indexes: Range<usize>,
+        (family, queue_indexes): (usize, Range<usize>),
+        ranking: &Ranking,
     ) -> Option<BlockId> {
-        let store = context.store_id.and_then(|store_id| self.open_stores.get(store_id));
-        // Until their first use, a call's blocks have the time of its start.
-        let is_own = |entry: &Entry| {
-            entry.last_use_kind.is_none() && store.is_some_and(|store| entry.last_used_at == store.started_at)
+        let (started_at, position) = (self.find_store_start(context), saturate_position(context.position));
+        let store_age = started_at.map_or(0, |time| self.compute_age(time));
+        let tenant_index = (family == BY_TENANT).then_some(queue_indexes.start / CLASS_QUEUE_COUNT);
+        // No request names a slice's earlier runs. They were used just before the call, and are at risk only if they can be all
+        // of the blocks.
+        let block_count = tenant_index.map_or(self.queues.len(), |index| self.tenants.count_blocks(index));
+        let max_prefix_age = (block_count <= position.into())
+            .then(|| store_age.saturating_add(self.compute_duration(tenant_index, STORE_IDLE_DIVISOR)));
+        let may_be_prefix = |entry: &Entry| {
+            max_prefix_age.is_some_and(|max_age| self.compute_age(entry.last_used_at) <= max_age)
+                && entry.last_use_kind.is_some()
+                && entry.position < position
         };
-        if !self.queues.get(victim).is_some_and(|(_, (entry, _))| is_own(entry)) {
+        let (_, (entry, _)) = self.queues.get(victim)?;
+        if !entry.is_from_store(started_at) && !may_be_prefix(entry) {
             return Some(victim);
         }
-        let own_blocks = queue_indexes.flat_map(|queue_index| {
-            self.queues.iterate_front(family, queue_index).take_while(|(_, entry)| is_own(entry))
-        });
-        let (position, id) = own_blocks.map(|(id, entry)| (entry.position, id)).max()?;
-        (position > saturate_position(context.position)).then_some(id)
+        // Concurrent calls would put holes into each other's chains.
+        let is_spared = |entry: &Entry| {
+            may_be_prefix(entry)
+                || entry.last_use_kind.is_none() && self.compute_age(entry.last_used_at) <= store_age
+        };
+        let queues = queue_indexes.map(|queue_index| self.queues.iterate_front(family, queue_index));
+        let other_blocks =
+            queues.clone().filter_map(|mut blocks| blocks.find(|(_, entry)| !is_spared(entry)));
+        // A call may take all of its tenant's quota, but of the node's memory only what the ranking gives it.
+        if (tenant_index.is_some() || !entry.is_from_store(started_at))
+            && let Some((id, _)) = other_blocks.min_by_key(|(_, entry)| ranking.compute_rank(entry))
+        {
+            return Some(id);
+        }
+        let own_blocks = queues.flatten().filter(|(_, entry)| entry.is_from_store(started_at));
+        let (deepest_position, id) = own_blocks.map(|(id, entry)| (entry.position, id)).max()?;
+        (deepest_position > position).then_some(id)
     }
 }

@@ -120,11 +120,28 @@ fn stores_displace_the_last_unused_moved_records_before_the_first_eviction() {
     fixture.store_blocks("a", 0..100);
     let moved_count = fixture.move_blocks(1000..1100) as u64;
     let used_block = Block::new("a", 1000 + moved_count - 10);
+    fixture.now += fixture.state.get_config().restart_timeout;
+    _ = fixture.state.check_health(fixture.now);
     fixture.state.record_use(used_block.name(), true);
     fixture.store_blocks("a", 100..124);
     fixture.move_blocks(1100..1200);
     assert_eq!((fixture.count_records(0..124), fixture.count_records(1000..1008)), (124, 8));
     assert!(fixture.has_record(&used_block) && fixture.state.get_counters().evicted_blocks > 0);
+}
+
+#[test]
+fn uses_of_moved_records_evict_no_other_record_while_their_sender_may_return() {
+    let mut fixture = Fixture::new(create_config(20, 8));
+    fixture.store_blocks("a", 0..100);
+    fixture.move_blocks(1000..1100);
+    (1000..1100).for_each(|number| _ = fixture.state.record_use(Block::new("a", number).name(), true));
+    fixture.store_blocks("a", 100..124);
+    assert_eq!(fixture.count_records(0..124), 124);
+    for block in (1000..1100).map(|number| Block::new("a", number)) {
+        fixture.state.offer(block.name(), block.info, WriteCause::Reuse, NO_LIMITS, fixture.now);
+        fixture.run_writes();
+    }
+    assert_eq!(fixture.count_records(0..124), 124);
 }
 
 #[test]

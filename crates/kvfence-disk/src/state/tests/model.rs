@@ -55,6 +55,7 @@ impl Model {
         let mut rng = StdRng::seed_from_u64(seed);
         let create_layout = |_| create_config(rng.random_range(3..14), rng.random_range(3..12)).drives[0];
         let config = Config {
+            restart_timeout: DEFAULT_RESTART_TIMEOUT,
             first_fill_bytes: 0,
             max_burst_bytes_when_full: u64::MAX,
             drives: (0..1 + seed % 2).map(create_layout).collect(),

@@ -81,16 +81,16 @@ impl BlockStore {
         results
     }
 
-    /// Returns the block, pinned, if memory has it with `commit_id`.
+    /// Returns the block, pinned, if memory or a pin for its write has it with `commit_id`.
     pub fn pin_block(
         &self,
         name: DiskName,
         commit_id: CommitId,
         now: Timestamp,
     ) -> Option<Arc<CommittedBlock>> {
-        self.get(name.namespace, name.key, now)
-            .filter(|(_, commit)| commit.id == commit_id)
-            .map(|(block, _)| block)
+        let (name, state) = (self.create_name(name.namespace, name.key), self.state.lock());
+        let block = state.find_block(&name, now).filter(|block| block.commit_id == commit_id);
+        block.or_else(|| state.index.find_write_pin(name.id, commit_id)).cloned()
     }
 
     /// Returns memory for a read. It is erased first, because a hung drive would keep another block's bytes in it.

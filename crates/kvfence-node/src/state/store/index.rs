@@ -1,6 +1,7 @@
 //! The committed blocks, their eviction order and each tenant's share of the memory.
 
 mod causes;
+mod unwritten;
 mod victims;
 
 pub(super) use victims::VictimRule;
@@ -59,6 +60,8 @@ struct Tenant {
     /// The partitions that are not purged, by model version and block size.
     partitions: BTreeMap<(Arc<str>, usize), PartitionId>,
     purged_partitions: BTreeSet<PartitionId>,
+    /// The index's last serial number when a restore last named a block that was waiting for its write.
+    unwritten_restore_serial: u64,
 }
 
 /// What the eviction policy learns about a block at its commit.
@@ -97,8 +100,10 @@ pub(super) struct Index {
     copy_serial: u64,
     /// The evicted blocks that had neither an entry in the disk tier nor a copy on a target.
     lost_copy_count: u64,
-    /// The policy's slot at which [`Self::find_written_block`] continues.
+    /// The policy's slot at which [`Self::find_eligible_block`] continues.
     search_slot: usize,
+    /// The blocks that a quota has evicted, until their writes end. See [`Self::pin_until_written`].
+    write_pins: BTreeMap<BlockId, Arc<CommittedBlock>>,
 }
 
 impl Index {
@@ -119,6 +124,7 @@ impl Index {
             copy_serial: 0,
             lost_copy_count: 0,
             search_slot: 0,
+            write_pins: BTreeMap::new(),
         }
     }
 
@@ -362,7 +368,10 @@ impl Index {
     /// Removes the block with `id` from memory. Its record stays.
     pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
         let block = self.blocks.remove_block(id)?;
-        self.disk().inspect(|disk| disk.lock().cancel_write(block.to_disk_name()));
+        self.disk().inspect(|disk| match self.find_write_pin(id, block.commit_id) {
+            Some(_) => disk.lock().keep_write(block.to_disk_name()),
+            None => disk.lock().cancel_write(block.to_disk_name()),
+        });
         let partition = &block.partition;
         self.receipts.set(partition.version.tenant, id, None);
         self.replicas.remove_replica(id);

@@ -50,9 +50,10 @@ impl BlockStore {
 
     fn release_purged(&self) {
         let mut state = self.state.lock();
+        let unpinned_blocks = state.index.release_write_pins();
         let has_purged_claims = std::mem::take(&mut state.has_purged_claims);
         let slots = if has_purged_claims { state.claims.revoke_purged() } else { Vec::new() };
-        drop(state);
+        drop((state, unpinned_blocks));
         slots.into_iter().for_each(abort_put);
         self.run_in_batches(Index::remove_purged);
     }

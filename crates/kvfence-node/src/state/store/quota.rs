@@ -75,13 +75,13 @@ impl BlockStore {
         if claim.stage == ClaimStage::Deferred {
             self.charge_claim(claim)?;
         }
-        let (block_bytes, rule) = (claim.partition.namespace.block_bytes, claim.source.get_victim_rule());
+        let (block_bytes, rule) = (claim.partition.namespace.block_bytes, claim.get_victim_rule());
         self.allocate(block_bytes, claim.id, rule).ok_or(NotReserved::Refused(Refusal::OutOfMemory))
     }
 
     /// Counts `claim` as memory of its tenant, and evicts as many of the tenant's blocks as its quota requires.
     fn charge_claim(&self, claim: &mut ClaimGuard) -> Result<(), NotReserved> {
-        let (partition, mut rule) = (&claim.partition, claim.source.get_victim_rule());
+        let (partition, mut rule) = (&claim.partition, claim.get_victim_rule());
         let (tenant, footprint) = (&partition.namespace.tenant, partition.footprint);
         let quota = self.context.get_quota(tenant);
         let lacks_room =

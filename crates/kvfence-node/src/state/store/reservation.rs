@@ -34,18 +34,6 @@ pub(super) enum BlockSource {
     Replica(ReplicaSource),
 }
 
-impl BlockSource {
-    pub(super) fn get_victim_rule(&self) -> VictimRule {
-        match *self {
-            Self::Writer(context) => VictimRule::Limited(EvictionLimit::Put(context)),
-            Self::Node(metadata) | Self::Replica(ReplicaSource { metadata, .. }) => {
-                VictimRule::Limited(EvictionLimit::Move(metadata.history))
-            }
-            Self::NodeToDisk(_) => VictimRule::WrittenFirst,
-        }
-    }
-}
-
 /// How a claim counts towards its tenant's quota.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ClaimStage {
@@ -69,6 +57,19 @@ pub(super) struct ClaimGuard {
 }
 
 impl ClaimGuard {
+    pub(super) fn get_victim_rule(&self) -> VictimRule {
+        match self.source {
+            BlockSource::Writer(context) => VictimRule::Limited(EvictionLimit::Put(PutContext {
+                version: self.partition.version,
+                ..context
+            })),
+            BlockSource::Node(metadata) | BlockSource::Replica(ReplicaSource { metadata, .. }) => {
+                VictimRule::Limited(EvictionLimit::Move(metadata.history))
+            }
+            BlockSource::NodeToDisk(_) => VictimRule::WrittenFirst,
+        }
+    }
+
     /// Returns `None` unless the block is part of a store call with known positions.
     pub(super) fn find_store_position(&self) -> Option<StorePosition> {
         let BlockSource::Writer(PutContext { store_id, position, .. }) = self.source else { return None };

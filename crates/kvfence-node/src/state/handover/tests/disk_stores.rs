@@ -21,21 +21,23 @@ fn create_node(quota_blocks: Option<u64>, stall_duration: Duration) -> Cluster {
     cluster
 }
 
+/// Returns whether the block is committed, as part of a call of `call_length`.
+fn store_block(cluster: &mut Cluster, number: u64, call_length: u64) -> bool {
+    let (batch, position) = (cluster.create_batch(0, number..number + 1), (number % call_length) as u32);
+    let request = create_reserve_request(&batch, Some(position), 1 + number / call_length);
+    let mut run = cluster.nodes[0].store.reserve_run(&request, cluster.now, || true).unwrap();
+    let outcome = run.results.remove(0).map(|reservation| cluster.commit_block(reservation, number));
+    cluster.run_disk_jobs(0);
+    outcome == Ok(CommitOutcome::Committed)
+}
+
 /// Stores blocks in calls of `call_length`. Returns those that were committed, and the hits 2 s later.
 fn store_blocks(
     mut cluster: Cluster,
     numbers: impl Iterator<Item = u64>,
     call_length: u64,
 ) -> (Vec<u64>, Vec<u64>) {
-    let is_committed = |&number: &u64| {
-        let (batch, position) = (cluster.create_batch(0, number..number + 1), (number % call_length) as u32);
-        let request = create_reserve_request(&batch, Some(position), 1 + number / call_length);
-        let mut run = cluster.nodes[0].store.reserve_run(&request, cluster.now, || true).unwrap();
-        let outcome = run.results.remove(0).map(|reservation| cluster.commit_block(reservation, number));
-        cluster.run_disk_jobs(0);
-        outcome == Ok(CommitOutcome::Committed)
-    };
-    let committed = numbers.filter(is_committed).collect();
+    let committed = numbers.filter(|&number| store_block(&mut cluster, number, call_length)).collect();
     cluster.run_for(2 * SECOND);
     let is_hit = |&number: &u64| {
         cluster.nodes[0]
@@ -58,14 +60,15 @@ fn store_call_evicts_its_own_blocks_only_once_they_are_written() {
 }
 
 #[test]
-#[should_panic(expected = "committed blocks were never written")]
 fn store_calls_that_outrun_the_drive_lose_no_committed_block() {
-    let (committed, hits) = store_blocks(create_node(None, SECOND), 0..BLOCK_COUNT, 10);
-    assert!(committed == hits, "{} committed blocks were never written", committed.len() - hits.len());
+    for (quota_blocks, memory_blocks) in [(Some(32), 32), (None, 128)] {
+        let (committed, hits) = store_blocks(create_node(quota_blocks, SECOND), 0..BLOCK_COUNT, 10);
+        assert!(committed == hits, "{} committed blocks were never written", committed.len() - hits.len());
+        assert_eq!(hits.len(), memory_blocks);
+    }
 }
 
 #[test]
-#[should_panic(expected = "committed blocks were never written")]
 fn store_call_below_a_quota_of_reused_blocks_with_records_loses_no_committed_block() {
     let mut cluster = create_node(Some(32), Duration::ZERO);
     for round in 1..=30 {
@@ -90,14 +93,52 @@ fn store_call_below_a_quota_of_reused_blocks_with_records_loses_no_committed_blo
     );
 }
 
-/// The leading block needs the memory of the last one, and cannot wait for a write.
 #[test]
-#[should_panic(expected = "committed blocks were never written")]
 fn store_call_above_the_quota_loses_no_committed_block_to_a_leading_one_that_arrives_late() {
     let (committed, hits) = store_blocks(create_node(Some(8), SECOND), (1..9).chain([0]), BLOCK_COUNT);
-    assert!(
-        committed.len() == hits.len(),
-        "{} committed blocks were never written",
-        committed.len() - hits.len()
-    );
+    assert_eq!((committed.len(), hits), (9, Vec::from_iter(0..9)));
+}
+
+#[test]
+fn write_pins_take_a_quarter_of_the_quota_until_a_write_a_purge_or_a_failure() {
+    let end_pins: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.run_for(2 * SECOND),
+        |cluster| _ = cluster.apply_purge(0, 1, None),
+        |cluster| {
+            cluster.stall_drives(0, 60 * SECOND);
+            cluster.run_for(6 * SECOND);
+        },
+    ];
+    for end_pins in end_pins {
+        let mut cluster = create_node(Some(8), SECOND);
+        assert!((0..32).rev().all(|number| store_block(&mut cluster, number, BLOCK_COUNT)));
+        let count_pins = |cluster: &Cluster| {
+            let (store, arena) = (&cluster.nodes[0].store, &cluster.nodes[0].context.arena);
+            store.run_maintenance(cluster.now);
+            (arena.capacity_bytes() - arena.free_bytes() - store.get_usage().committed_bytes) / BLOCK_BYTES
+        };
+        assert_eq!(count_pins(&cluster), 2);
+        end_pins(&mut cluster);
+        assert_eq!(count_pins(&cluster), 0);
+    }
+}
+
+#[test]
+fn slow_drive_refuses_no_store_of_a_tenant_that_restores_its_new_blocks() {
+    for quota_blocks in [Some(32), None] {
+        let mut cluster = create_node(quota_blocks, SECOND);
+        for number in 0..BLOCK_COUNT {
+            assert!(store_block(&mut cluster, number, 10), "block {number} was refused");
+            let key = create_key(number - number % 10);
+            cluster.nodes[0].store.probe(&cluster.namespace, &key, Purpose::Restore, cluster.now);
+        }
+    }
+}
+
+#[test]
+fn stores_that_outrun_the_drive_refuse_no_store_of_another_tenant() {
+    let mut cluster = create_node(None, SECOND);
+    assert!(!(0..BLOCK_COUNT).all(|number| store_block(&mut cluster, number, 10)));
+    cluster.namespace.tenant = "other".into();
+    assert!((0..40).all(|number| store_block(&mut cluster, number, 10)));
 }

@@ -60,7 +60,6 @@ fn rolling_restart_of_full_disks_evicts_no_sole_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the restarts have evicted sole copies")]
 fn rolling_restart_evicts_no_sole_copy_while_clients_read_all_blocks() {
     let mut cluster = Cluster::with_disks(4, create_disk_config(1, 400), BLOCK_COUNT);
     assert_eq!(cluster.count_absent_blocks(BLOCK_COUNT), 0);
@@ -271,7 +270,6 @@ fn blocks_from_disk_evict_no_block_that_the_same_drain_has_moved_to_memory_only(
 }
 
 #[test]
-#[should_panic(expected = "the log lacks lost blocks")]
 fn drain_counts_the_blocks_that_it_displaces_from_a_memory_without_records() {
     let mut cluster = create_cluster(2, 1);
     cluster.settle_on_disks();

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use kvfence_core::eviction::{BlockId, EvictionLimit};
+use kvfence_disk::state::DiskState;
 
 use super::{CommittedBlock, DiskLink, Index, Partition, RemovalCause, Usage};
 use crate::state::store::disk_link::UNWRITTEN_SHARE_DIVISOR;
 
-/// One eviction looks at this many blocks for one with a record, which bounds the time under the lock.
+/// One eviction looks at this many blocks in each search, which bounds the time under the lock.
 const MAX_SEARCHED_COUNT: usize = 1024;
 
 /// The blocks that an allocation may evict.
@@ -16,8 +17,8 @@ pub(in crate::state::store) enum VictimRule {
     Any,
     /// [`EvictionLimit::Put`] does not protect a block with a record, because its store call does not lose it.
     Limited(EvictionLimit),
-    /// Any block, but one with a record goes before one that the disk has refused. The sender of a moved block may have
-    /// just been told that the latter is held.
+    /// Any block, but one with a record goes before one that the disk has refused. Among the latter a moved one goes last,
+    /// because its sender may have just been told that it is held.
     WrittenFirst,
 }
 
@@ -46,27 +47,40 @@ impl Index {
             None => self.receipts.find_redundant_copy(tenant).or_else(|| {
                 self.select_victim(tenant, self.get_tenant_usage(&partition.namespace.tenant), rule)
             }),
-        };
-        self.remove_for(id?, RemovalCause::Quota)
+        }?;
+        self.pin_until_written(id);
+        self.remove_for(id, RemovalCause::Quota)
     }
 
     /// Selects among all blocks, or those of `tenant`. `usage` is theirs.
     fn select_victim(&mut self, tenant: Option<u64>, usage: Usage, rule: VictimRule) -> Option<BlockId> {
-        let (limit, put_limit) = match rule {
-            VictimRule::Limited(limit @ EvictionLimit::Put(_)) if self.disk.is_some() => (None, Some(limit)),
+        let (limit, put) = match rule {
+            VictimRule::Limited(EvictionLimit::Put(context)) if self.disk.is_some() => (None, Some(context)),
             VictimRule::Limited(limit) => (Some(limit), None),
             VictimRule::Any | VictimRule::WrittenFirst => (None, None),
         };
         let ranked_victim = self.select_ranked_victim(tenant, limit)?;
         let victim = self.spare_unwritten_block(ranked_victim, tenant, usage);
-        if put_limit.is_some() && self.disk()?.lock().is_block_written(victim) != Some(true) {
-            let limited_victim = self.select_ranked_victim(tenant, put_limit)?;
-            return Some(if limited_victim == ranked_victim { victim } else { limited_victim });
+        if let Some(context) = put
+            && self.disk()?.lock().is_block_written(victim) != Some(true)
+        {
+            let limited_victim = self.select_ranked_victim(tenant, Some(EvictionLimit::Put(context)))?;
+            let victim = if limited_victim == ranked_victim { victim } else { limited_victim };
+            return self.replace_unwritten_victim(victim, context);
         }
         let is_sole_copy = matches!(rule, VictimRule::WrittenFirst)
             && self.receipts.get(victim).is_none_or(|receipt| !receipt.is_redundant)
             && self.disk().is_some_and(|disk| disk.lock().is_block_written(victim).is_none());
-        Some(is_sole_copy.then(|| self.find_written_block(tenant)).flatten().unwrap_or(victim))
+        if !is_sole_copy {
+            return Some(victim);
+        }
+        let is_written = |_: &Self, disk: &DiskState, id| disk.is_block_written(id) == Some(true);
+        let is_local =
+            |index: &Self, disk: &DiskState, id| !index.blocks.is_moved(id) && !disk.is_write_pending(id);
+        let replacement = self
+            .find_eligible_block(tenant, is_written)
+            .or_else(|| self.blocks.is_moved(victim).then(|| self.find_eligible_block(tenant, is_local))?);
+        replacement.or(Some(victim))
     }
 
     fn select_ranked_victim(&mut self, tenant: Option<u64>, limit: Option<EvictionLimit>) -> Option<BlockId> {
@@ -88,14 +102,21 @@ impl Index {
             .unwrap_or(victim)
     }
 
-    /// Returns a block with a readable record, of `tenant` or else of any. Each call continues the search of the last.
-    fn find_written_block(&mut self, tenant: Option<u64>) -> Option<BlockId> {
+    /// Returns a block of `tenant`, or else of any, that `is_eligible` accepts. Each call continues the search of the last.
+    fn find_eligible_block(
+        &mut self,
+        tenant: Option<u64>,
+        is_eligible: impl Fn(&Self, &DiskState, BlockId) -> bool,
+    ) -> Option<BlockId> {
         let (disk, slot_count) = (self.disk.as_ref()?.lock(), self.blocks.count_slots());
-        (0..slot_count.min(MAX_SEARCHED_COUNT)).find_map(|_| {
-            self.search_slot = (self.search_slot + 1) % slot_count;
-            let (id, .., block) = self.blocks.list_slots(self.search_slot..slot_count).next()?;
-            let is_eligible = tenant.is_none_or(|tenant| block.partition.version.tenant == tenant);
-            (is_eligible && disk.is_block_written(id) == Some(true)).then_some(id)
-        })
+        let mut slot = self.search_slot;
+        let id = (0..slot_count.min(MAX_SEARCHED_COUNT)).find_map(|_| {
+            slot = (slot + 1) % slot_count;
+            let (id, .., block) = self.blocks.list_slots(slot..slot_count).next()?;
+            let has_tenant = tenant.is_none_or(|tenant| block.partition.version.tenant == tenant);
+            (has_tenant && is_eligible(self, &disk, id)).then_some(id)
+        });
+        self.search_slot = slot;
+        id
     }
 }

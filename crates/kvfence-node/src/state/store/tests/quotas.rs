@@ -98,7 +98,6 @@ fn leading_blocks_take_the_quota_from_later_ones_that_arrive_first() {
 }
 
 #[test]
-#[should_panic(expected = "the conversation has evicted its own prefix")]
 fn conversation_that_grows_beyond_the_quota_keeps_its_leading_blocks() {
     let (store, namespace) = (create_store_with_quota(), create_namespace("acme", BLOCK_BYTES));
     for number in 0..12 {
@@ -112,7 +111,6 @@ fn conversation_that_grows_beyond_the_quota_keeps_its_leading_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "a store call below the quota was refused")]
 fn store_call_below_a_quota_that_is_full_of_reused_blocks_succeeds() {
     let store = create_store_with_policies(8 * MIB, create_quota_policies(Some(128 * 4096), &[]));
     let namespace = create_namespace("acme", 4096);
