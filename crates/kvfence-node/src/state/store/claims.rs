@@ -13,6 +13,7 @@ use kvfence_core::time::Timestamp;
 use super::age::AgeOrigin;
 use super::partition::Partition;
 use super::ring_view::TargetCheck;
+use crate::arena::{Evacuation, Extent};
 
 /// The most concurrent reservations of one key.
 const MAX_CLAIMS_PER_KEY: usize = 2;
@@ -27,6 +28,8 @@ pub(super) trait Abortable: Send + Sync {
     fn abort(&self, refusal: Refusal);
     /// Erases the bytes of removed blocks that the writer has not overwritten yet.
     fn erase_stale_bytes(&self);
+    /// Like [`Evacuation::move_extent`], for the put's memory. It does not wait for a writer, which may wait for the caller.
+    fn try_move_extent(&self, evacuation: &mut Evacuation, extent: Extent, id: BlockId) -> bool;
 }
 
 pub(super) type PutHandle = Weak<dyn Abortable>;
@@ -106,6 +109,11 @@ impl ClaimTable {
     /// Returns the age origin of each of the key's claims that is not purged.
     pub(super) fn iterate_age_origins(&self, id: BlockId) -> impl Iterator<Item = AgeOrigin> {
         self.get_claims(id).iter().filter(|claim| !claim.partition.is_purged()).map(|claim| claim.age_origin)
+    }
+
+    /// Returns the slot of each of the key's claims.
+    pub(super) fn iterate_slots(&self, id: BlockId) -> impl Iterator<Item = PutHandle> {
+        self.get_claims(id).iter().map(|claim| claim.slot.clone())
     }
 
     /// Returns the check by which each claim was granted.

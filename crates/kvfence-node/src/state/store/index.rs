@@ -27,7 +27,7 @@ use super::partition::{Partition, PartitionBlocks, PartitionId};
 use super::receipts::{CopyReceipt, ReceiptTable};
 use super::removals::RemovalLog;
 use super::replica_table::{Replica, ReplicaTable};
-use crate::arena::{Arena, Evacuation, SharedPage};
+use crate::arena::{Arena, Evacuation, Extent, SharedPage};
 use crate::evidence::RemovalCause;
 use kvfence_core::location::Placement;
 
@@ -449,25 +449,26 @@ impl Index {
         self.partitions.range(partition_id + 1..).next().map(|(_, blocks)| blocks.partition.clone())
     }
 
-    /// Moves the extents of one sparsely used page into the others' free ranges. The page becomes
-    /// free when the result is dropped.
-    pub(super) fn compact_page(&mut self, arena: &Arc<Arena>) -> Option<Evacuation> {
-        let page = (0..).map_while(|rank| arena.find_sparse_page(rank)).find(|page| self.is_movable(page))?;
-        let mut evacuation = arena.begin_evacuation(page.index);
-        for (extent, id) in page.extents {
-            if let Some(block) = self.blocks.get_value_mut(id).and_then(Arc::get_mut) {
-                evacuation.move_extent(&mut block.memory, extent, id);
-            }
-        }
-        Some(evacuation)
-    }
-
-    /// Whether every extent of `page` belongs to a committed block that no reader has pinned.
-    fn is_movable(&self, page: &SharedPage) -> bool {
-        page.extents.iter().all(|(extent, id)| {
-            let block = self.get(*id);
-            block.is_some_and(|block| Arc::strong_count(block) == 1 && block.memory.contains_extent(*extent))
-        })
+    /// Moves the committed extents of one sparsely used page into the others' free ranges, and returns the remaining ones.
+    /// `is_movable_put` accepts their ids. The page becomes free once those have moved and the evacuation is dropped.
+    pub(super) fn compact_page(
+        &mut self,
+        arena: &Arc<Arena>,
+        is_movable_put: impl Fn(BlockId) -> bool,
+    ) -> Option<(Evacuation, Vec<(Extent, BlockId)>)> {
+        let is_movable = |&(extent, id): &(Extent, BlockId)| match self.get(id) {
+            // A reader may have pinned the block.
+            Some(block) => Arc::strong_count(block) == 1 && block.memory.contains_extent(extent),
+            None => is_movable_put(id),
+        };
+        let mut pages = (0..).map_while(|rank| arena.find_sparse_page(rank));
+        let SharedPage { index, mut extents } = pages.find(|page| page.extents.iter().all(is_movable))?;
+        let mut evacuation = arena.begin_evacuation(index);
+        extents.retain(|&(extent, id)| {
+            let block = self.blocks.get_value_mut(id).and_then(Arc::get_mut);
+            !block.is_some_and(|block| evacuation.move_extent(&mut block.memory, extent, id))
+        });
+        Some((evacuation, extents))
     }
 
     fn get_partition_blocks(&mut self, id: PartitionId) -> &mut PartitionBlocks {

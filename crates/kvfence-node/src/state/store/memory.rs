@@ -1,10 +1,10 @@
 //! Finds memory for a reservation, by eviction and compaction.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use kvfence_core::eviction::BlockId;
 
-use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
+use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK, State};
 use super::index::VictimRule;
 use crate::arena::{Allocation, PAGE_BYTES, compute_footprint};
 
@@ -62,8 +62,7 @@ impl BlockStore {
             if let Some(memory) = arena.allocate(byte_count, id) {
                 return Some(memory);
             }
-            let evacuation = (lacking_bytes == 0).then(|| self.state.lock().index.compact_page(arena));
-            if evacuation.flatten().is_some() {
+            if lacking_bytes == 0 && self.compact_page() {
                 self.context.counters.compacted_pages.inc();
             } else if self.evict_bytes(lacking_bytes.max(1), budget) == 0 {
                 empty_count += 1;
@@ -74,6 +73,24 @@ impl BlockStore {
             }
         }
         None
+    }
+
+    /// Frees one page by moving its extents, and returns whether it did. A page without open puts goes first, because their
+    /// writers may keep them from moving.
+    fn compact_page(&self) -> bool {
+        let (arena, mut state) = (&self.context.arena, self.state.lock());
+        let State { index, claims, .. } = &mut *state;
+        let has_claim = |id| claims.iterate_slots(id).next().is_some();
+        let compaction =
+            index.compact_page(arena, |_| false).or_else(|| index.compact_page(arena, has_claim));
+        let Some((mut evacuation, extents)) = compaction else { return false };
+        let add_slots = |(extent, id)| (extent, id, Vec::from_iter(claims.iterate_slots(id)));
+        let puts = Vec::from_iter(extents.into_iter().map(add_slots));
+        // The last reference to a put takes this lock.
+        drop(state);
+        puts.into_iter().all(|(extent, id, slots)| {
+            slots.iter().filter_map(Weak::upgrade).any(|put| put.try_move_extent(&mut evacuation, extent, id))
+        })
     }
 
     fn count_lacking_bytes(&self, byte_count: usize) -> usize {

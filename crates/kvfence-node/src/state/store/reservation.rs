@@ -22,7 +22,7 @@ use super::index::{Insertion, VictimRule};
 use super::partition::Partition;
 use super::replica_table::ReplicaSource;
 use super::ring_view::TargetCheck;
-use crate::arena::Allocation;
+use crate::arena::{Allocation, Evacuation, Extent};
 
 /// Where the bytes of a reservation come from.
 #[derive(Clone, Copy)]
@@ -118,6 +118,13 @@ impl Abortable for PutSlot {
     fn erase_stale_bytes(&self) {
         if let Ok(OpenPut { memory: Some(memory), written_bytes, .. }) = &mut *self.lock() {
             memory.erase_stale_bytes(*written_bytes);
+        }
+    }
+
+    fn try_move_extent(&self, evacuation: &mut Evacuation, extent: Extent, id: BlockId) -> bool {
+        match self.try_lock().as_deref_mut() {
+            Some(Ok(OpenPut { memory: Some(memory), .. })) => evacuation.move_extent(memory, extent, id),
+            _ => false,
         }
     }
 }

@@ -434,18 +434,26 @@ fn concurrent_puts_gets_and_purges_of_mixed_sizes_keep_bytes_and_accounts_exact(
     assert_empty(&store);
 }
 
-/// A known issue: compaction moves only committed blocks, so a page with an open reservation cannot become free.
 #[test]
-#[should_panic(expected = "the large block is refused")]
 fn large_block_is_stored_while_every_page_has_an_unfinished_small_write() {
     let (store, small) = (create_store(8 * MIB), create_namespace("small", 4096));
-    let mut reservations = Vec::new();
+    let mut uploads = Vec::new();
     for number in 0..2048 {
         match number % 512 {
-            0 => reservations.push(store.reserve(&small, &create_key(number), START).unwrap()),
+            0 => uploads.push((number, store.reserve(&small, &create_key(number), START).unwrap())),
             _ => put_block(&store, &small, number),
         }
     }
-    let result = store.reserve(&create_namespace("large", 2 * MIB), &create_key(0), START);
-    assert_ne!(result.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)), "the large block is refused");
+    uploads.iter_mut().for_each(|(number, put)| put.write(&generate_content(*number, 4096)[..1000]));
+    put_block(&store, &create_namespace("large", 2 * MIB), 0);
+    for (number, mut put) in uploads {
+        let content = generate_content(number, 4096);
+        put.write(&content[1000..]);
+        assert_eq!(
+            put.commit(Checksum::compute(&create_key(number), &content), START),
+            CommitOutcome::Committed
+        );
+        assert!(read_block(&store, &small, number));
+    }
+    assert_eq!(store.get_usage().count_held_bytes(), 8 * MIB);
 }
