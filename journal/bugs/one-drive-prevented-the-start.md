@@ -14,7 +14,17 @@ An independent tester (a model) mounted one of two drives 4 s late (1,056 of 1,6
 and gave up after 10 s even with no drive at all. It now repeats a failed open every 200 ms within the 10 s, and waits 30 s if a call is pending and no file has opened. A dead or mistyped drive delays each start by that time.
 Tests: `drive_that_is_mounted_during_the_start_keeps_its_blocks`, `only_drive_keeps_its_blocks_through_a_slow_open`.
 A first version returned at the first fatal error, so the other drives' threads deleted their checkpoints as late ones. A script's control showed that; `start_that_fails_on_another_drive_keeps_the_checkpoint` checks it.
-A later drive still loses its blocks, because the index has one import: `drive_that_is_mounted_after_the_start_keeps_its_blocks` is an expected failure.
+
+## A drive that opened after the import lost its blocks
+
+The index has one import, which left out the records of a closed drive. It now gives that drive the records of a file that no other drive has, at its old index if possible. They are in the same state as those of a failed drive:
+purges and ages apply, and nothing reads them. So the conditions of an import, and its model, are unchanged. The drive comes into use with them if its file has the checkpoint's id.
+They are removed if another file opens, after `--restart-timeout`, or by the next restart, which answers the objection under Options.
+
+- **Tests.** `drive_that_is_mounted_after_the_start_keeps_its_blocks`, and `state/tests/files.rs` of `kvfence-disk`.
+- **Cost.** For `--restart-timeout` after a start, a dead drive's blocks are `disk_failed` instead of `not_found`, keep their index memory, and hold a drain or a join like those of any failed drive.
+- **Open.** If only late drives have a checkpoint, the node has become active without records. A second import would have to merge them with its new blocks and their ages, after the peers have erased the key.
+  The expected failure is `drive_that_is_mounted_after_the_start_with_the_only_checkpoint_keeps_its_blocks`.
 
 ## A drive that hung at the stop prevented the next start
 

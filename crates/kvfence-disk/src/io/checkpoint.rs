@@ -168,7 +168,7 @@ pub struct ImportedIndex {
 
 impl ImportedIndex {
     /// Reads a checkpoint into `state`, which must be new and have its file states. It leaves out the records of
-    /// files that are closed, replaced or resized. It takes no lock and touches no drive.
+    /// files that are replaced or resized, and keeps those of a closed one until it opens. It takes no lock and touches no drive.
     ///
     /// `age_reference` is the exporter's reference time on this process's clock, or an earlier time. Each block gets
     /// a commit id from `issue_commit_id`, because the old ones belong to another epoch. If the index is smaller than
@@ -188,10 +188,11 @@ impl ImportedIndex {
         let mut codec = FrameCodec::new(key, &prefix, state.get_config())?;
         let (header, rest) = decode::<Header>(codec.read_frame(&mut input)?)?;
         let file_ids: Vec<Option<FileId>> = if rest.is_empty() { Vec::new() } else { decode(rest)?.0 };
-        let drive_indexes = state.match_drives(&header.logs, &file_ids);
+        let mut drive_indexes = state.match_drives(&header.logs, &file_ids);
         if drive_indexes.iter().all(Option::is_none) {
             return Err(CheckpointError::OtherDrives);
         }
+        state.assign_closed_drives(&header.logs, &file_ids, &mut drive_indexes);
         let clock_offset = age_reference.0.saturating_sub(header.age_reference.0);
         state.import_logs(&header.logs, &drive_indexes, |state| {
             while let frame @ [_, ..] = codec.read_frame(&mut input)? {

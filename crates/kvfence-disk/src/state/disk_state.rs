@@ -54,6 +54,8 @@ pub struct DiskState {
     pub(super) return_deadline: Option<Timestamp>,
     /// See [`Self::get_lost_copy_count`].
     pub(super) lost_copy_count: u64,
+    /// See [`Self::take_late_record_count`].
+    pub(super) late_record_count: u64,
     pub(super) ended_copies: VecDeque<EndedCopy>,
     /// The partition at which the maintenance continues.
     pub(super) maintenance_cursor: usize,
@@ -77,6 +79,7 @@ impl DiskState {
             has_evicted: false,
             return_deadline: None,
             lost_copy_count: 0,
+            late_record_count: 0,
             ended_copies: VecDeque::new(),
             maintenance_cursor: 0,
             is_writable: true,

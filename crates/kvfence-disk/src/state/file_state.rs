@@ -1,5 +1,6 @@
 //! Which file a drive has.
 
+use kvfence_core::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// The random number in a file's header.
@@ -21,6 +22,15 @@ pub enum FileState {
         /// Whether it was missing or empty, and so has no record of a checkpoint.
         is_new: bool,
     },
+}
+
+/// The file whose records a closed drive has imported.
+#[derive(Clone, Copy)]
+pub(super) enum AwaitedFile {
+    /// The first check of the health sets the deadline.
+    Expected { id: FileId, deadline: Option<Timestamp> },
+    /// Another file has opened, or none in time. The maintenance removes the records.
+    Missing,
 }
 
 impl FileState {

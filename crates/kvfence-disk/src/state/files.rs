@@ -1,8 +1,14 @@
 //! Matches the drives' files with those of a checkpoint.
+//!
+//! A drive that is closed at the import gets the records of a file that no other drive has. Like those of any failed drive,
+//! they are purged and expire, but are not read. They stay only if that file opens within the restart timeout.
+
+use kvfence_core::time::Timestamp;
 
 use super::disk_state::DiskState;
-use super::file_state::{FileId, FileState};
+use super::file_state::{AwaitedFile, FileId, FileState};
 use super::listing::LogSnapshot;
+use super::log::Log;
 
 impl DiskState {
     /// Returns the value of the last [`Self::set_file_state`].
@@ -12,7 +18,59 @@ impl DiskState {
 
     /// Records the state of a drive's file. An open file stays open.
     pub fn set_file_state(&mut self, drive_index: usize, file_state: FileState) {
-        self.drives[drive_index].monitor.set_file_state(file_state);
+        let drive = &mut self.drives[drive_index];
+        if let (Some(AwaitedFile::Expected { id, .. }), Some(_)) =
+            (drive.monitor.awaited_file, file_state.get_id())
+        {
+            let is_expected = file_state == FileState::Open { id, is_new: false };
+            drive.monitor.awaited_file = (!is_expected).then_some(AwaitedFile::Missing);
+            self.late_record_count += if is_expected { drive.log.record_count } else { 0 };
+        }
+        drive.monitor.set_file_state(file_state);
+    }
+
+    /// Returns the number of imported records whose files have opened since the last call.
+    pub fn take_late_record_count(&mut self) -> u64 {
+        std::mem::take(&mut self.late_record_count)
+    }
+
+    /// Counts the unpurged entries, without those whose file has not opened. If there is such a file, it visits each entry.
+    pub fn count_imported_blocks(&self) -> u64 {
+        let has_file = |drive_index: usize| self.drives[drive_index].monitor.awaited_file.is_none();
+        if (0..self.drives.len()).all(has_file) {
+            return self.index.iter_tenants().map(|(_, usage)| usage.block_count).sum();
+        }
+        let slots = (0..self.index.count_slots() as u32).filter(|&slot| self.index.is_slot_live(slot));
+        slots.filter(|&slot| has_file(self.index.get(slot).drive_index.into())).count() as u64
+    }
+
+    /// Ends the wait for a file after the restart timeout, so that a dead drive does not delay every later join and drain.
+    pub(super) fn expire_awaited_files(&mut self, now: Timestamp) {
+        for awaited_file in self.drives.iter_mut().filter_map(|drive| drive.monitor.awaited_file.as_mut()) {
+            if let AwaitedFile::Expected { deadline, .. } = awaited_file
+                && now >= *deadline.get_or_insert(now + self.config.restart_timeout)
+            {
+                *awaited_file = AwaitedFile::Missing;
+            }
+        }
+    }
+
+    /// Removes one record of a missing file, or empties its drive's log after the last. Returns `false` if no file is missing.
+    pub(super) fn remove_record_of_missing_file(&mut self) -> bool {
+        let mut drives = self.drives.iter_mut();
+        let Some(drive) =
+            drives.find(|drive| matches!(drive.monitor.awaited_file, Some(AwaitedFile::Missing)))
+        else {
+            return false;
+        };
+        match drive.log.find_oldest_record() {
+            Some(slot) => {
+                self.record_loss(slot);
+                self.remove_entry(slot);
+            }
+            None => (drive.log, drive.monitor.awaited_file) = (Log::new(drive.log.layout, &[]), None),
+        }
+        true
     }
 
     /// Takes the file states of `other`, which has the same configuration.
@@ -20,8 +78,12 @@ impl DiskState {
         (0..self.drives.len()).for_each(|index| self.set_file_state(index, other.get_file_state(index)));
     }
 
+    /// No later import matches the records of a file that has not opened.
     pub(crate) fn list_file_ids(&self) -> Vec<Option<FileId>> {
-        self.drives.iter().map(|drive| drive.monitor.file_state.get_id()).collect()
+        let monitors = self.drives.iter().map(|drive| &drive.monitor);
+        monitors
+            .map(|monitor| monitor.file_state.get_id().filter(|_| monitor.awaited_file.is_none()))
+            .collect()
     }
 
     /// Returns the index that each drive of a checkpoint has now, unless its file is closed, replaced or resized.
@@ -46,5 +108,31 @@ impl DiskState {
             indexes.push(index);
         }
         indexes
+    }
+
+    /// Gives each file of a checkpoint that `indexes` has not matched to a closed drive of its size, if possible at its old index.
+    pub(crate) fn assign_closed_drives(
+        &mut self,
+        logs: &[LogSnapshot],
+        saved_ids: &[Option<FileId>],
+        indexes: &mut [Option<usize>],
+    ) {
+        for is_same_index in [true, false] {
+            for (saved_index, ((log, saved_id), assigned_index)) in
+                logs.iter().zip(saved_ids).zip(&mut *indexes).enumerate()
+            {
+                let (&Some(id), None) = (saved_id, *assigned_index) else { continue };
+                *assigned_index = self.drives.iter().enumerate().position(|(index, drive)| {
+                    (index == saved_index) == is_same_index
+                        && drive.log.layout == log.layout
+                        && drive.monitor.file_state == FileState::Closed
+                        && drive.monitor.awaited_file.is_none()
+                });
+                if let Some(index) = *assigned_index {
+                    self.drives[index].monitor.awaited_file =
+                        Some(AwaitedFile::Expected { id, deadline: None });
+                }
+            }
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use serde::Serialize;
 
-use super::file_state::FileState;
+use super::file_state::{AwaitedFile, FileState};
 
 /// A drive is stalled while one of its calls has lasted this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ pub enum DriveHealth {
     Healthy,
     /// See [`STALL_TIMEOUT`]. A paused process also causes this, so it ends when the call returns.
     Stalled,
-    /// See [`MAX_CONSECUTIVE_ERRORS`] and [`RETRY_DELAY`]. A drive whose file is not open has also failed.
+    /// See [`MAX_CONSECUTIVE_ERRORS`] and [`RETRY_DELAY`]. A drive whose file is not open has also failed, and so has one with the records of another file.
     Failed,
 }
 
@@ -43,6 +43,8 @@ pub(super) struct Call(u64);
 pub(super) struct HealthMonitor {
     pub(super) health: DriveHealth,
     pub(super) file_state: FileState,
+    /// Set while the drive has imported records whose file has not opened.
+    pub(super) awaited_file: Option<AwaitedFile>,
     start_times: BTreeMap<u64, Timestamp>,
     last_call_number: u64,
     error_count: u32,
@@ -80,13 +82,14 @@ impl HealthMonitor {
 
     pub(super) fn update(&mut self, now: Timestamp) {
         let oldest_start = self.start_times.values().next();
-        self.health = if now < self.retry_at || self.file_state == FileState::Closed {
-            DriveHealth::Failed
-        } else if oldest_start.is_some_and(|&start| now.duration_since(start) >= STALL_TIMEOUT) {
-            DriveHealth::Stalled
-        } else {
-            DriveHealth::Healthy
-        };
+        self.health =
+            if now < self.retry_at || self.file_state == FileState::Closed || self.awaited_file.is_some() {
+                DriveHealth::Failed
+            } else if oldest_start.is_some_and(|&start| now.duration_since(start) >= STALL_TIMEOUT) {
+                DriveHealth::Stalled
+            } else {
+                DriveHealth::Healthy
+            };
     }
 }
 

@@ -7,11 +7,13 @@ use super::read_queue::WaiterId;
 use crate::block::TenantLimits;
 
 impl DiskState {
-    /// Continues a pass that overwrites the keys of purged and expired blocks and applies lowered quotas. Each call
+    /// Continues a pass that overwrites the keys of purged and expired blocks, and of missing files, and applies lowered quotas. Each call
     /// does a bounded amount of work, and returns whether the pass has ended.
     pub fn run_maintenance(&mut self, get_limits: impl Fn(&str) -> TenantLimits) -> bool {
         for _ in 0..MAX_REMOVALS_PER_CALL {
-            if self.maintenance_cursor >= self.index.partitions.capacity() {
+            if self.remove_record_of_missing_file() {
+                continue;
+            } else if self.maintenance_cursor >= self.index.partitions.capacity() {
                 self.maintenance_cursor = 0;
                 return true;
             }
@@ -26,6 +28,7 @@ impl DiskState {
     /// healthy; they have ended with [`ReadFailure::DriveFailed`](super::ReadFailure::DriveFailed).
     #[must_use]
     pub fn check_health(&mut self, now: Timestamp) -> Vec<WaiterId> {
+        self.expire_awaited_files(now);
         self.return_deadline.take_if(|deadline| now >= *deadline);
         self.drives.iter_mut().for_each(|drive| drive.monitor.update(now));
         self.drives

@@ -2,6 +2,7 @@
 
 mod admission;
 mod duplicates;
+mod files;
 mod model;
 mod reads;
 mod records;

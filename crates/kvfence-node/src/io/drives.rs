@@ -60,7 +60,7 @@ pub(crate) fn open_drives(
     Ok(result?)
 }
 
-/// Waits until each drive has opened or has failed for good, or for the timeout. A drive that opens later loses its blocks.
+/// Waits until each drive has opened or has failed for good, or for the timeout. The checkpoint beside a later one is lost.
 fn wait_for_drives(
     files: &[DiskFile],
     receiver: &mpsc::Receiver<OpenAttempt>,

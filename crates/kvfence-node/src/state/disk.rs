@@ -34,6 +34,7 @@ impl NodeState {
         let context = self.store_context();
         let Some(disk) = context.disk() else { return };
         self.erase_old_records(now);
+        self.count_late_records(disk);
         let waiters = disk.lock().check_health(now);
         self.report_disk_reads(waiters, Err(ReadFailure::DriveFailed));
         disk.run_maintenance(|tenant| context.get_disk_limits(tenant, now));

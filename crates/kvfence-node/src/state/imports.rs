@@ -5,6 +5,7 @@ use std::time::Duration;
 use kvfence_core::membership::{ClaimError, Release, RestartKey};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
+use kvfence_disk::shared_state::SharedState;
 
 use crate::state::node::NodeState;
 use crate::state::retention::{
@@ -146,6 +147,16 @@ impl NodeState {
                 self.discard_records(&mut retention, loss);
                 false
             }
+        }
+    }
+
+    /// Adds the records whose files have opened after the import to its count.
+    pub(super) fn count_late_records(&self, disk: &SharedState) {
+        if self.get_claimed_epoch().is_none()
+            && let block_count @ 1.. = { disk.lock().take_late_record_count() }
+        {
+            tracing::info!(block_count, "kept the blocks of a drive that has opened after the import");
+            self.retention().lock().history.block_count += block_count;
         }
     }
 

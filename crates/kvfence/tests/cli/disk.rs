@@ -395,7 +395,6 @@ fn drive_that_is_mounted_during_the_start_keeps_its_blocks() {
 }
 
 #[test]
-#[should_panic(expected = "the late drive has lost its blocks")]
 fn drive_that_is_mounted_after_the_start_keeps_its_blocks() {
     let mut fixture = Fixture::start_with_three_drives();
     let [mounted, unmounted] = ["a", "unmounted"].map(|name| fixture.directory.path().join(name));
@@ -405,7 +404,26 @@ fn drive_that_is_mounted_after_the_start_keeps_its_blocks() {
     assert_eq!(fixture.start_node(), "kept");
     std::fs::rename(unmounted, mounted).unwrap();
     fixture.wait_for_healthy_drives();
-    assert!(fixture.sum_field("/disk/imported_blocks") >= record_count, "the late drive has lost its blocks");
+    wait_until("the late drive's blocks count", || {
+        fixture.sum_field("/disk/imported_blocks") >= record_count
+    });
+    wait_until("the client finds all blocks", || fixture.count_hits("acme") == BLOCK_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "the late drive had the only checkpoint")]
+fn drive_that_is_mounted_after_the_start_with_the_only_checkpoint_keeps_its_blocks() {
+    let mut fixture = Fixture::start_with_three_drives();
+    let [mounted, unmounted] = ["a", "unmounted"].map(|name| fixture.directory.path().join(name));
+    fixture.stop_node();
+    for name in ["b", "c"] {
+        _ = std::fs::remove_file(fixture.get_drive_path(name).with_extension("checkpoint"));
+    }
+    std::fs::rename(&mounted, &unmounted).unwrap();
+    fixture.start_node();
+    std::fs::rename(unmounted, mounted).unwrap();
+    fixture.wait_for_healthy_drives();
+    assert_eq!(fixture.wait_for_import(), "kept", "the late drive had the only checkpoint");
 }
 
 /// Blocks the node's `open` of `path` for 45 s, or until the result is closed.

@@ -68,7 +68,9 @@ impl BlockStore {
                 );
             }
         }
-        let block_count = disk.list_tenants().iter().map(|(_, usage)| usage.block_count).sum();
+        // The count includes the files that have opened so far.
+        disk.take_late_record_count();
+        let block_count = disk.count_imported_blocks();
         drop(disk);
         state.index.import_disk(link, origin.last_serial);
         state.imported_serial = origin.last_serial;
