@@ -6,4 +6,4 @@
 - **Fix.** That holds only for a block with a record on a healthy drive. Otherwise the store keeps its leading blocks, as without a disk. The prefix is now 32, and 1 of 33 committed blocks is lost.
 - **Test.** `store_call_evicts_its_own_blocks_only_once_they_are_written`.
 - **Cost.** A store that outruns the drive and exceeds the memory or the quota has `out_of_memory` or `quota_exceeded` for the blocks that it used to lose.
-- **Later.** A leading block that arrived late still replaced the deepest committed one, and separate stores evicted each other's unwritten blocks. [Both are fixed](committed-blocks-never-written.md).
+- **Later.** A leading block that arrived late still replaced the deepest committed one, and separate stores evicted each other's unwritten blocks. [The first is fixed, and the second conflicts with a promise](committed-blocks-never-written.md).

@@ -96,10 +96,10 @@ impl DiskState {
     }
 
     /// Records that a restore or a put named the block, wherever it is and also if it is absent. Reclamation keeps
-    /// used records, and admission learns from the uses that memory missed. Returns whether the block waits for its write.
-    pub fn record_use(&mut self, name: BlockName, is_in_memory: bool) -> bool {
+    /// used records, and admission learns from the uses that memory missed.
+    pub fn record_use(&mut self, name: BlockName, is_in_memory: bool) {
         self.admission.record_use(name, is_in_memory);
-        self.index.find(name).is_some_and(|slot| {
+        if let Some(slot) = self.index.find(name) {
             let record_bytes = self.index.count_record_bytes(slot);
             let entry = self.index.get_mut(slot);
             let log = &mut self.drives[usize::from(entry.drive_index)].log;
@@ -111,8 +111,7 @@ impl DiskState {
             if entry.is_moved && self.return_deadline.is_none() {
                 log.update_record(&mut self.index, slot, |index| index.get_mut(slot).is_moved = false);
             }
-            self.index.get(slot).stage != Stage::Stored
-        })
+        }
     }
 
     /// Makes the block's entry, written or not, at least as old as `age_origin` says.

@@ -134,7 +134,7 @@ fn uses_of_moved_records_evict_no_other_record_while_their_sender_may_return() {
     let mut fixture = Fixture::new(create_config(20, 8));
     fixture.store_blocks("a", 0..100);
     fixture.move_blocks(1000..1100);
-    (1000..1100).for_each(|number| _ = fixture.state.record_use(Block::new("a", number).name(), true));
+    (1000..1100).for_each(|number| fixture.state.record_use(Block::new("a", number).name(), true));
     fixture.store_blocks("a", 100..124);
     assert_eq!(fixture.count_records(0..124), 124);
     for block in (1000..1100).map(|number| Block::new("a", number)) {

@@ -114,7 +114,7 @@ fn reclamation_keeps_the_most_recent_and_then_the_shallowest_half() {
     // The use of block 7 is in the first half of the log's lifetime, and block 6 has none.
     for (used_numbers, stored_numbers) in [(7..8, 8..24), (1..6, 24..32), (0..1, 32..33)] {
         fixture.run_writes();
-        used_numbers.for_each(|number| _ = fixture.state.record_use(Block::new("a", number).name(), false));
+        used_numbers.for_each(|number| fixture.state.record_use(Block::new("a", number).name(), false));
         fixture.store_blocks("a", stored_numbers);
     }
     assert_eq!(fixture.list_records("a", 0..8), [0, 3, 4, 5]);
@@ -267,7 +267,7 @@ fn a_used_prompt_that_fills_whole_segments_is_kept_but_copies_never_displace_new
         for number in numbers {
             used_numbers
                 .clone()
-                .for_each(|used| _ = fixture.state.record_use(Block::new("a", used).name(), false));
+                .for_each(|used| fixture.state.record_use(Block::new("a", used).name(), false));
             fixture.store_blocks("a", number..number + 1);
             assert!(fixture.has_record(&Block::new("a", number)));
         }

@@ -98,13 +98,12 @@ impl State {
         })
     }
 
-    /// Tells the disk tier about a use of a block that is in memory, which may then get a record. Returns whether it was waiting
-    /// for its write.
-    pub(super) fn record_memory_use(&self, name: &BlockName) -> bool {
-        let Some(disk) = self.index.disk() else { return false };
-        let is_unwritten = disk.lock().record_use(name.to_disk_name(), true);
-        self.index.offer_to_disk(name.id, WriteCause::Reuse);
-        is_unwritten
+    /// Tells the disk tier about a use of a block that is in memory, which may then get a record.
+    pub(super) fn record_memory_use(&self, name: &BlockName) {
+        if let Some(disk) = self.index.disk() {
+            disk.lock().record_use(name.to_disk_name(), true);
+            self.index.offer_to_disk(name.id, WriteCause::Reuse);
+        }
     }
 }
 
@@ -189,9 +188,8 @@ impl BlockStore {
             Purpose::Lookup => state.index.record_use(name.id, UseKind::Lookup),
             Purpose::Recheck => {}
         }
-        let is_unwritten = purpose != Purpose::Recheck && state.record_memory_use(name);
-        if is_unwritten && purpose == Purpose::Restore {
-            state.index.record_unwritten_restore(&name.namespace.tenant);
+        if purpose != Purpose::Recheck {
+            state.record_memory_use(name);
         }
         Some(FoundCopy { commit, placement, disk_wait: None })
     }

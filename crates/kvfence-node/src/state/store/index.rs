@@ -60,8 +60,6 @@ struct Tenant {
     /// The partitions that are not purged, by model version and block size.
     partitions: BTreeMap<(Arc<str>, usize), PartitionId>,
     purged_partitions: BTreeSet<PartitionId>,
-    /// The index's last serial number when a restore last named a block that was waiting for its write.
-    unwritten_restore_serial: u64,
 }
 
 /// What the eviction policy learns about a block at its commit.

@@ -229,8 +229,8 @@ impl State {
     /// Tells the disk tier that a writer has named a present block.
     fn record_duplicate_put(&self, name: &BlockName, now: Timestamp) {
         match self.index.disk() {
-            Some(_) if self.find_block(name, now).is_some() => _ = self.record_memory_use(name),
-            Some(disk) => _ = disk.lock().record_use(name.to_disk_name(), false),
+            Some(_) if self.find_block(name, now).is_some() => self.record_memory_use(name),
+            Some(disk) => disk.lock().record_use(name.to_disk_name(), false),
             None => {}
         }
     }

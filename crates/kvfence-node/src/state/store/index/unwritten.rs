@@ -5,41 +5,25 @@ use std::sync::Arc;
 use kvfence_core::eviction::{BlockId, PutContext};
 use kvfence_core::message::CommitId;
 
-use super::{CommittedBlock, Index};
+use super::{CommittedBlock, DiskLink, Index};
 use crate::state::store::block_store::MAX_REMOVALS_PER_LOCK;
 use crate::state::store::disk_link::UNWRITTEN_SHARE_DIVISOR;
 
 impl Index {
-    /// Records that a restore has named a block of `tenant` that waits for its write.
-    pub(in crate::state::store) fn record_unwritten_restore(&mut self, tenant: &str) {
-        if let Some(tenant) = self.tenants.get_mut(tenant) {
-            tenant.unwritten_restore_serial = self.last_serial;
+    /// Returns the block that the put of `context` evicts: `victim`, or a written one if that would drop a write of its tenant.
+    /// A reused block stays, so that a slow drive costs no hit in memory, unless the put's own call has stored `victim`.
+    pub(super) fn replace_unwritten_victim(&self, victim: BlockId, context: PutContext) -> BlockId {
+        let (Some(disk), tenant) = (self.disk().map(DiskLink::lock), context.version.tenant) else {
+            return victim;
+        };
+        let is_from_tenant = self.get(victim).is_some_and(|block| block.partition.version.tenant == tenant);
+        if !is_from_tenant || !disk.is_write_pending(victim) {
+            return victim;
         }
-    }
-
-    /// Returns the block that the put of `context` evicts instead of `victim`, or `None` to refuse it.
-    ///
-    /// If a tenant's stores outrun the drive, either its new block or an unwritten one is lost. Only a refusal tells the
-    /// writer, but it also costs the new block's hits in memory. So the put is refused unless the tenant has restored an
-    /// unwritten block since the commit of `victim`.
-    pub(super) fn replace_unwritten_victim(&self, victim: BlockId, context: PutContext) -> Option<BlockId> {
-        let (disk, block) = (self.disk()?.lock(), self.get(victim)?);
-        let (partition, tenant) = (&block.partition, context.version.tenant);
-        let is_unwritten = |id| disk.is_block_written(id) != Some(true);
-        // The sender of a moved block offers it again.
-        if !disk.is_write_pending(victim)
-            || partition.version.tenant != tenant
-            || self.blocks.is_moved(victim)
-        {
-            return Some(victim);
-        } else if self.blocks.is_from_store(victim, context) {
-            // It is deeper than the new block, and useless without that.
-            return self.blocks.select_other_victim(Some(tenant), is_unwritten).or(Some(victim));
-        } else if self.tenants[&partition.namespace.tenant].unwritten_restore_serial >= block.commit_id.0 {
-            return Some(victim);
-        }
+        let is_from_store = self.blocks.is_from_store(victim, context);
         let is_reused = |id| self.blocks.get_history(id).is_some_and(|history| history.count_uses() > 1);
-        self.blocks.select_other_victim(Some(tenant), |id| is_reused(id) || is_unwritten(id))
+        let is_spared = |id| !is_from_store && is_reused(id) || disk.is_block_written(id) != Some(true);
+        self.blocks.select_other_victim(Some(tenant), is_spared).unwrap_or(victim)
     }
 
     /// Lets the pending write of a block that its quota is about to evict pin it, as a reader's transfer does. A tenant's pins

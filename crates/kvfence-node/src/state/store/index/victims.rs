@@ -66,7 +66,7 @@ impl Index {
         {
             let limited_victim = self.select_ranked_victim(tenant, Some(EvictionLimit::Put(context)))?;
             let victim = if limited_victim == ranked_victim { victim } else { limited_victim };
-            return self.replace_unwritten_victim(victim, context);
+            return Some(self.replace_unwritten_victim(victim, context));
         }
         let is_sole_copy = matches!(rule, VictimRule::WrittenFirst)
             && self.receipts.get(victim).is_none_or(|receipt| !receipt.is_redundant)
