@@ -1,6 +1,6 @@
 # Unfinished small writes refused a large block
 
-- **Found by** a stress test of the store.
+- **Found by** the tests of release 0.4.0.
 - **Symptom.** On a node of 256 MiB, up to 1 in 80 blocks of 2 MiB ended as `out_of_memory`, after they had evicted other blocks in vain.
 - **Cause.** Such a block needs a whole page. Compaction moved only committed blocks, so one open put kept its page from becoming free.
 - **Fix.** If no other page can be freed, compaction also moves the memory of open puts, with the bytes that they have received. It takes each put's lock without waiting, because that writer may wait for memory itself, and evicts as before if that fails.

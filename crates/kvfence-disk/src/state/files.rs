@@ -19,12 +19,12 @@ impl DiskState {
     /// Records the state of a drive's file. An open file stays open.
     pub fn set_file_state(&mut self, drive_index: usize, file_state: FileState) {
         let drive = &mut self.drives[drive_index];
-        if let (Some(AwaitedFile::Expected { id, .. }), Some(_)) =
+        if let (Some(AwaitedFile::Expected { id, block_count, .. }), Some(_)) =
             (drive.monitor.awaited_file, file_state.get_id())
         {
             let is_expected = file_state == FileState::Open { id, is_new: false };
             drive.monitor.awaited_file = (!is_expected).then_some(AwaitedFile::Missing);
-            self.late_record_count += if is_expected { drive.log.record_count } else { 0 };
+            self.late_record_count += if is_expected { block_count } else { 0 };
         }
         drive.monitor.set_file_state(file_state);
     }
@@ -34,14 +34,22 @@ impl DiskState {
         std::mem::take(&mut self.late_record_count)
     }
 
-    /// Counts the unpurged entries, without those whose file has not opened. If there is such a file, it visits each entry.
-    pub fn count_imported_blocks(&self) -> u64 {
-        let has_file = |drive_index: usize| self.drives[drive_index].monitor.awaited_file.is_none();
-        if (0..self.drives.len()).all(has_file) {
-            return self.index.iter_tenants().map(|(_, usage)| usage.block_count).sum();
+    /// Counts the unpurged entries. It visits each one, and leaves those whose file has not opened to
+    /// [`Self::take_late_record_count`].
+    pub fn count_imported_blocks(&mut self) -> u64 {
+        let mut counts = vec![0; self.drives.len()];
+        for slot in (0..self.index.count_slots() as u32).filter(|&slot| self.index.is_slot_live(slot)) {
+            counts[usize::from(self.index.get(slot).drive_index)] += 1;
         }
-        let slots = (0..self.index.count_slots() as u32).filter(|&slot| self.index.is_slot_live(slot));
-        slots.filter(|&slot| has_file(self.index.get(slot).drive_index.into())).count() as u64
+        let mut total_count = 0;
+        for (drive, count) in self.drives.iter_mut().zip(counts) {
+            match &mut drive.monitor.awaited_file {
+                Some(AwaitedFile::Expected { block_count, .. }) => *block_count = count,
+                Some(AwaitedFile::Missing) => {}
+                None => total_count += count,
+            }
+        }
+        total_count
     }
 
     /// Ends the wait for a file after the restart timeout, so that a dead drive does not delay every later join and drain.
@@ -130,7 +138,7 @@ impl DiskState {
                 });
                 if let Some(index) = *assigned_index {
                     self.drives[index].monitor.awaited_file =
-                        Some(AwaitedFile::Expected { id, deadline: None });
+                        Some(AwaitedFile::Expected { id, deadline: None, block_count: 0 });
                 }
             }
         }

@@ -152,9 +152,8 @@ impl NodeState {
 
     /// Adds the records whose files have opened after the import to its count.
     pub(super) fn count_late_records(&self, disk: &SharedState) {
-        if self.get_claimed_epoch().is_none()
-            && let block_count @ 1.. = { disk.lock().take_late_record_count() }
-        {
+        let block_count = disk.lock().take_late_record_count();
+        if block_count > 0 {
             tracing::info!(block_count, "kept the blocks of a drive that has opened after the import");
             self.retention().lock().history.block_count += block_count;
         }

@@ -68,8 +68,6 @@ impl BlockStore {
                 );
             }
         }
-        // The count includes the files that have opened so far.
-        disk.take_late_record_count();
         let block_count = disk.count_imported_blocks();
         drop(disk);
         state.index.import_disk(link, origin.last_serial);
