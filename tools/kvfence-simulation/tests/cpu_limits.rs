@@ -1,4 +1,5 @@
-//! Recovery of nodes that take CPU time, on the virtual clock. See `journal/bugs/recovery-with-full-cpus.md`.
+//! Overload and recovery of nodes that take CPU time, on the virtual clock. See `journal/cpu-overload.md` and
+//! `journal/bugs/recovery-with-full-cpus.md`.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use bytesize::ByteSize;
 use kvfence_simulation::{CallRecord, CpuCosts, Fault, Settings, Workload, World};
 
 const SECOND: Duration = Duration::from_secs(1);
+const STEP_DURATION: Duration = Duration::from_secs(4);
 const NODE_COUNT: usize = 12;
 /// With these, the nodes just carry the peak load.
 const CPU_COSTS: CpuCosts = CpuCosts {
@@ -26,8 +28,8 @@ fn compute_hit_rate(records: &[CallRecord], interval: Range<Duration>) -> f64 {
     hit_count as f64 / restores.map(|record| record.requested_blocks).sum::<usize>() as f64
 }
 
-/// Returns the hit rates before [`PAUSED_COUNT`] nodes pause for 12 s, and from 2 to 22 s after they resume.
-fn measure_hit_rates(cpu_costs: Option<CpuCosts>) -> [f64; 2] {
+/// Returns a world that has run at the peak load for 10 s, and the index of its clients' group.
+fn start_world(cpu_costs: Option<CpuCosts>, block_bytes: usize) -> (World, usize) {
     let settings = Settings {
         client_count: 0,
         clients_per_host: 4,
@@ -38,13 +40,53 @@ fn measure_hit_rates(cpu_costs: Option<CpuCosts>) -> [f64; 2] {
     let mut world = World::new(1, settings);
     world.run_until(10 * SECOND, World::has_converged).unwrap();
     let prompt_count = Workload::PEAK.prompt_count * NODE_COUNT / 48;
-    let workload = Workload { prompt_count, block_bytes: 4096, ..Workload::PEAK };
+    let workload = Workload { prompt_count, block_bytes, ..Workload::PEAK };
     let group = world.add_clients(400 * NODE_COUNT / 48, workload);
     world.set_load_factor(group, 0.0);
     world.run_for(70 * SECOND);
     world.prefill_prompts(group);
     world.set_load_factor(group, 1.0);
     world.run_for(10 * SECOND);
+    (world, group)
+}
+
+/// What the calls of one load achieve and cost in each second.
+#[derive(Debug)]
+struct Rates {
+    calls: f64,
+    hits: f64,
+    progress_exchanges: f64,
+}
+
+/// Steps to `load_factor`, and measures the next [`STEP_DURATION`].
+fn measure_rates(world: &mut World, group: usize, load_factor: f64) -> Rates {
+    let first_index = world.get_records(group).len();
+    world.take_event_counts();
+    world.set_load_factor(group, load_factor);
+    world.run_for(STEP_DURATION);
+    let exchange_count = world.take_event_counts().get("progress exchanges").copied().unwrap_or(0);
+    let (records, seconds) = (&world.get_records(group)[first_index..], STEP_DURATION.as_secs_f64());
+    let restores = records.iter().filter(|record| !record.is_store);
+    Rates {
+        calls: records.len() as f64 / seconds,
+        hits: restores.map(|record| record.successful_blocks).sum::<usize>() as f64 / seconds,
+        progress_exchanges: exchange_count as f64 / seconds,
+    }
+}
+
+/// Clients take no CPU time here, so their work is counted. An exchange costs about as much as a request.
+#[test]
+fn step_to_twice_the_capacity_keeps_the_hits_and_adds_little_work_to_each_call() {
+    let (mut world, group) = start_world(Some(CPU_COSTS), 256 << 10);
+    let [at_capacity, overloaded] = [1.1, 2.2].map(|factor| measure_rates(&mut world, group, factor));
+    assert!(overloaded.hits > 0.97 * at_capacity.hits, "{overloaded:?} after {at_capacity:?}");
+    assert!(overloaded.progress_exchanges < 4.0 * overloaded.calls, "{overloaded:?}");
+    assert!(world.get_violations().is_empty(), "{:?}", world.get_violations());
+}
+
+/// Returns the hit rates before [`PAUSED_COUNT`] nodes pause for 12 s, and from 2 to 22 s after they resume.
+fn measure_hit_rates(cpu_costs: Option<CpuCosts>) -> [f64; 2] {
+    let (mut world, group) = start_world(cpu_costs, 4096);
     let paused_at = world.get_time();
     for host in world.list_node_hosts().into_iter().take(PAUSED_COUNT) {
         world.inject_fault(Fault::Pause(host, 12 * SECOND));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
-/// The interval between two exchanges of [`Progress`].
+/// The least interval between two exchanges of [`Progress`].
 pub(super) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(2);
 /// A client drops its lead while less than this share of the link is in use, because the last peer then waits for
 /// something else. A measured rate can be twice too high.

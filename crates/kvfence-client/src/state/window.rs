@@ -176,6 +176,11 @@ impl Window {
         self.entries.values().next().is_some_and(|entry| entry.is_long(self.remaining_bytes, rate, now))
     }
 
+    /// Returns the remaining time of the first call, up to [`MAX_REMAINING_TIME`].
+    pub(super) fn find_remaining_time(&self, now: Timestamp) -> Option<Duration> {
+        Some(self.entries.values().next()?.transfer.deadline.duration_since(now).min(MAX_REMAINING_TIME))
+    }
+
     /// Whether the deadline of `entry` is so far away that all calls could wait for the peers, and still end by it.
     fn has_slack(&self, entry: &Entry, now: Timestamp) -> bool {
         let link_rate = self.peers.estimate_link_rate(self.rate.bytes_per_second());

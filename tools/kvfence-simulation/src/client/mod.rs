@@ -176,6 +176,7 @@ impl Client {
                     .for_each(|(key, commit)| _ = cache.confirm(&namespace, key, epoch, commit.as_ref()));
             }
             Action::ShareProgress { report, needs_answer } => {
+                context.count_event("progress exchanges");
                 context.progress_reports.remove(&(self.host, self.index));
                 if needs_answer {
                     let peers = context.progress_reports.range((self.host, 0)..(self.host + 1, 0));
