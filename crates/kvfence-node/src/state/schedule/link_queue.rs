@@ -23,6 +23,8 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 4;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// The window grows by the acknowledged bytes divided by this. A traffic shaper's burst adds that much to the queue.
 const GROWTH_DIVISOR: u64 = 4;
+/// From this size on, such a burst is small, and the window doubles in each round trip with a short queue.
+const MIN_DOUBLING_WINDOW_BYTES: u64 = 256 << 10;
 /// The window before any measurement. It is within the maximum delay from 170 Mbit/s on.
 const INITIAL_WINDOW_BYTES: u64 = 2 << 20;
 
@@ -46,8 +48,8 @@ pub(super) struct LinkQueue {
     silence_ended_at: Timestamp,
     /// `None` until payload has exceeded the maximum delay, or several hosts have had a backlog at once.
     window_bytes: Option<u64>,
-    /// Whether payload has exceeded the maximum delay. Until then, the window doubles in each round trip without a queue.
-    has_overflowed: bool,
+    /// When payload first exceeded the maximum delay in the last overflow, and the window before that.
+    overflow: (Timestamp, u64),
     round_trips: VecDeque<Duration>,
     /// Whether the next acknowledgement is the first since the queue was empty.
     is_measuring_round_trip: bool,
@@ -146,23 +148,27 @@ impl LinkQueue {
         }
         self.record_wait(position, granted_at, acknowledged_at);
         (self.departed_offset, self.oldest_granted_at) = (offset, granted_at);
-        let is_slow_start = !self.has_overflowed && latency <= 2 * self.find_round_trip();
+        let may_double = self.window_bytes >= Some(MIN_DOUBLING_WINDOW_BYTES)
+            && latency <= self.compute_max_delay() / GROWTH_DIVISOR as u32;
         if latency <= self.compute_max_delay()
             && let Some(window_bytes) = self.window_bytes.as_mut().filter(|bytes| **bytes <= 2 * queued_bytes)
         {
-            *window_bytes += if is_slow_start { byte_count } else { byte_count / GROWTH_DIVISOR };
+            *window_bytes += if may_double { byte_count } else { byte_count / GROWTH_DIVISOR };
         }
     }
 
     /// Records that the grant at `position` was in flight until `now`. If the queue has held it for longer than the
-    /// maximum delay, the window shrinks to the link's rate in that time.
+    /// maximum delay, the window shrinks to the link's rate in that time. The latest measurement of an overflow counts,
+    /// because after a pause of the network the first one has hardly any bytes.
     pub(super) fn record_wait(&mut self, position: QueuePosition, granted_at: Timestamp, now: Timestamp) {
         let (wait, max_delay) = (now.duration_since(granted_at), self.compute_max_delay());
         if position.end_offset > self.departed_offset && wait > max_delay {
             let rate = (self.delivered_bytes - position.delivered_bytes) as f64 / wait.as_secs_f64();
             let window_bytes = (rate * max_delay.as_secs_f64()) as u64;
-            self.window_bytes = Some(window_bytes.min(self.window_bytes.unwrap_or(u64::MAX)));
-            self.has_overflowed = true;
+            if granted_at >= self.overflow.0 {
+                self.overflow = (now, self.window_bytes.unwrap_or(u64::MAX));
+            }
+            self.window_bytes = Some(window_bytes.min(self.overflow.1));
         }
     }
 }

@@ -22,8 +22,8 @@ const MIN_BASE_PERIOD: Duration = Duration::from_millis(500);
 const DRAIN_DIVISOR: u64 = 4;
 /// The window is refilled only at a delivery report, and the timer of a report is up to this late.
 const TIMER_LATENESS: Duration = Duration::from_millis(2);
-/// The window covers a thread's absence up to this long. A longer one is a pause, which is unlikely to recur at once.
-const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
+/// The window covers a thread's absence, and jitter, up to this long. More is a pause, which is unlikely to recur at once.
+const MAX_JITTER: Duration = Duration::from_millis(50);
 /// Acknowledgements share the incoming link with uploads. Both directions of a link are equally fast, so a delay at
 /// less than this share of the uploads' rate is taken for their queue.
 const MIN_UPLOAD_RATE_SHARE: f64 = 0.8;
@@ -47,6 +47,15 @@ struct Interval {
     was_window_full: bool,
     /// Whether too few hosts had a backlog at some time, so that they and not the path may have limited the rate.
     lacked_demand: bool,
+}
+
+/// The extremes between two measurements of the base latency.
+#[derive(Clone, Copy, Default)]
+struct Period {
+    base_latency: Option<Duration>,
+    /// The highest latency of a first delivery after an idle time, which no queue of this node causes.
+    idle_latency: Duration,
+    peak_rate: f64,
 }
 
 /// The node's link, or the route to one client host.
@@ -78,8 +87,10 @@ pub(super) struct Path {
     queued_interval_count: usize,
     saturated_until: Timestamp,
     latency: Duration,
-    /// The lowest latencies of the current and the previous period.
-    base_latencies: [Option<Duration>; 2],
+    /// The current and the previous one.
+    periods: [Period; 2],
+    /// Whether the next delivery is the first since the path had no backlog.
+    was_idle: bool,
     base_period_time: Duration,
     draining_until: Timestamp,
     /// Grants before this time met a drained queue, so their latency does not steer the window.
@@ -107,7 +118,8 @@ impl Path {
             queued_interval_count: 0,
             saturated_until: Timestamp::ZERO,
             latency: Duration::ZERO,
-            base_latencies: [None; 2],
+            periods: [Period::default(); 2],
+            was_idle: false,
             base_period_time: Duration::ZERO,
             draining_until: Timestamp::ZERO,
             refilled_at: Timestamp::ZERO,
@@ -124,6 +136,11 @@ impl Path {
     /// The moving average of the intervals' rates.
     pub(super) fn mean_rate(&self) -> f64 {
         self.mean_rate
+    }
+
+    /// Returns the highest rate of an interval in the last two periods.
+    pub(super) fn get_peak_rate(&self) -> f64 {
+        self.periods[0].peak_rate.max(self.periods[1].peak_rate)
     }
 
     /// The lowest latency of the last interval.
@@ -173,6 +190,7 @@ impl Path {
     }
 
     pub(super) fn add_backlogged_host(&mut self) {
+        self.was_idle |= self.backlogged_host_count == 0;
         self.backlogged_host_count += 1;
     }
 
@@ -206,7 +224,7 @@ impl Path {
     }
 
     pub(super) fn record_late_report(&mut self, lateness: Duration) {
-        self.thread_delay = self.thread_delay.max(lateness.min(MAX_THREAD_DELAY));
+        self.thread_delay = self.thread_delay.max(lateness.min(MAX_JITTER));
     }
 
     pub(super) fn set_upstream(&mut self, upstream: &Self, now: Timestamp) {
@@ -236,9 +254,13 @@ impl Path {
         let min_busy_time = MIN_INTERVAL.max(self.compute_target_latency());
         let interval = &mut self.interval;
         interval.delivered_bytes += byte_count;
+        let was_idle = std::mem::take(&mut self.was_idle);
         let Some(granted_at) = granted_at else { return };
-        let latency = now.duration_since(granted_at);
-        lower_to(&mut self.base_latencies[0], latency);
+        let (latency, period) = (now.duration_since(granted_at), &mut self.periods[0]);
+        lower_to(&mut period.base_latency, latency);
+        if was_idle {
+            period.idle_latency = period.idle_latency.max(latency);
+        }
         if granted_at >= self.refilled_at {
             lower_to(&mut interval.min_latency, latency);
         }
@@ -258,23 +280,35 @@ impl Path {
     }
 
     fn get_base_latency(&self) -> Duration {
-        self.base_latencies.into_iter().flatten().min().unwrap_or_default().max(self.upstream_latency)
+        let latency = self.periods.iter().filter_map(|period| period.base_latency).min();
+        latency.unwrap_or_default().max(self.upstream_latency)
+    }
+
+    fn reset_base_latency(&mut self) {
+        self.periods.iter_mut().for_each(|period| period.base_latency = Some(self.latency));
+    }
+
+    /// Returns by how much the latency varies without a queue of this node. No smaller window can remove that.
+    fn compute_jitter(&self) -> Duration {
+        let latency = self.periods[0].idle_latency.max(self.periods[1].idle_latency);
+        latency.saturating_sub(self.get_base_latency() + TIMER_LATENESS).min(MAX_JITTER)
     }
 
     fn compute_target_latency(&self) -> Duration {
-        self.get_base_latency() * 3 / 2 + self.target_delay + self.thread_delay
+        self.get_base_latency() * 3 / 2 + self.target_delay + self.thread_delay + self.compute_jitter()
     }
 
     fn finish_interval(&mut self, interval: &Interval, now: Timestamp) {
         let sample = interval.delivered_bytes as f64 / interval.busy_time.as_secs_f64();
         // A stalled connection's bytes arrive outside the busy time, so they would overstate a very slow path.
         let min_rate = sample.min(interval.max_in_flight_bytes as f64 / self.latency.as_secs_f64());
+        self.periods[0].peak_rate = self.periods[0].peak_rate.max(min_rate);
         self.mean_rate += (sample - self.mean_rate) * MEAN_RATE_WEIGHT;
         if sample < self.upload_rate * MIN_UPLOAD_RATE_SHARE {
-            self.base_latencies = [Some(self.latency); 2];
+            self.reset_base_latency();
         }
         let target = self.compute_target_latency();
-        let has_queue = self.latency > (self.get_base_latency() + target) / 2;
+        let has_queue = self.latency > (self.get_base_latency() + self.compute_jitter() + target) / 2;
         let has_enough_hosts = (self.recent_hosts.get(self.min_host_count - 1))
             .is_some_and(|&(_, delivered_at)| now < delivered_at + interval.busy_time + 2 * self.latency);
         if !has_queue {
@@ -322,13 +356,16 @@ impl Path {
         }
         if self.window_bytes == Some(MIN_WINDOW_BYTES) && self.in_flight_bytes <= 2 * MIN_WINDOW_BYTES {
             // No smaller window can remove this latency, so the route has become longer.
-            self.base_latencies = [Some(self.latency); 2];
+            self.reset_base_latency();
         }
         // The window keeps what slow readers hold beside the queue.
         let used_bytes = max_in_flight_bytes.min(self.window_bytes.unwrap_or(0)) as f64;
         // The next interval can show the same queue again, so each removes half of the excess.
         let excess_bytes = rate * (self.latency - target).as_secs_f64() / 2.0;
-        let window_bytes = (used_bytes - excess_bytes).max(rate * target.as_secs_f64());
+        // If the latency is no queue, a smaller window lowers the next samples, so those alone would shrink it without end.
+        // The peak of a route is no such bound, because it depends on what other nodes send to that host.
+        let min_rate = if self.min_host_count > 1 { rate.max(self.get_peak_rate()) } else { rate };
+        let window_bytes = (used_bytes - excess_bytes).max(min_rate * target.as_secs_f64());
         self.window_bytes = Some((window_bytes as u64).max(MIN_WINDOW_BYTES));
     }
 
@@ -338,7 +375,7 @@ impl Path {
         self.base_period_time += interval.busy_time;
         if self.base_period_time >= MIN_BASE_PERIOD.max(16 * target) {
             self.base_period_time = Duration::ZERO;
-            self.base_latencies = [None, self.base_latencies[0]];
+            self.periods = [Period::default(), self.periods[0]];
             if interval.was_window_full {
                 self.draining_until = now + 2 * target;
             }
