@@ -179,3 +179,37 @@ fn short_drops_of_the_links_rates_are_no_overload() {
     println!("{cut_count} of {restore_count} restores are cut");
     assert!(restore_count > 800 && cut_count * 200 <= restore_count, "{cut_count} of {restore_count}");
 }
+
+/// The healthy client's get arrives between those of 64 hosts, which are then cut off.
+#[test]
+fn restore_that_is_queued_among_those_of_cut_off_hosts_is_complete() {
+    const GROUP_SIZE: usize = 32;
+    let workload = Workload {
+        prompt_count: 1,
+        prompt_blocks: (2, 2),
+        block_bytes: 256 << 10,
+        timeout: 8 * SECOND,
+        ..Workload::PEAK
+    };
+    let (mut cluster, first_group) = start_idle_clients(GROUP_SIZE, workload);
+    let world = &mut cluster.world;
+    let [last_group, healthy_group] =
+        [(GROUP_SIZE, workload.timeout), (1, SECOND)].map(|(count, timeout)| {
+            let group = world.add_clients(count, Workload { timeout, ..workload });
+            world.set_load_factor(group, 0.0);
+            group
+        });
+    world.run_for(SECOND);
+    let keys = world.list_prompts(first_group).remove(0);
+    assert_eq!(world.run_call(first_group, Operation::Store, keys.clone()).successful_blocks, 2);
+    for (group, count) in [(first_group, GROUP_SIZE), (healthy_group, 1), (last_group, GROUP_SIZE)] {
+        world.start_call_on_each_client(group, Operation::Restore, &vec![keys.clone(); count]);
+        world.run_for(Duration::from_millis(5));
+    }
+    let first_host = world.list_node_hosts()[0] + 1;
+    world.inject_fault(Fault::Isolate(Vec::from_iter(first_host..first_host + 2 * GROUP_SIZE), HOUR));
+    world.run_for(2 * SECOND);
+    let record = world.get_records(healthy_group)[0];
+    println!("{record:?}");
+    assert_eq!(record.successful_blocks, 2, "{record:?}");
+}

@@ -40,7 +40,7 @@ use transfer_queue::TransferQueue;
 
 use crate::state::load_shedder::RequestKind;
 use crate::state::node::NodeState;
-use crate::state::schedule::{Delivery, Route};
+use crate::state::schedule::{Delivery, Route, Scheduler};
 
 /// About this many nodes announce a ring change to each client. If all did, one change would cost a
 /// packet on every connection of the cluster. Every response carries the ring version as well.
@@ -145,7 +145,10 @@ impl NodeSession {
             }
             _ if request_id == 0 => return Err(ProtocolViolation("a request has id 0")),
             _ if self.should_shed(&message, queue_delay, now) => Err(Rejection::Overloaded),
-            Request::Ping { payload_bytes: 0 } => Ok(Some(Reply::Pong { grant: node.get_grant(now) })),
+            Request::Ping { payload_bytes: 0 } => {
+                self.transfers.scheduled().update(now, Scheduler::record_contact);
+                Ok(Some(Reply::Pong { grant: node.get_grant(now) }))
+            }
             Request::Ping { payload_bytes } => check_ping(payload_bytes).and_then(|byte_count| {
                 reads::admit_ping(node, &mut self.transfers, request_id, byte_count, now)
             }),

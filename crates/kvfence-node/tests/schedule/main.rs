@@ -313,9 +313,8 @@ fn tenants_on_two_slow_hosts_fill_both_routes_and_leave_the_link_without_an_esti
     assert_eq!(model.scheduler.collect_load(model.now).link_bytes_per_second, None);
 }
 
-/// A known issue: a queue beside faster uploads is taken for theirs, so no path gets a rate.
+/// A queue beside faster uploads is taken for theirs, so no path gets a rate.
 #[test]
-#[should_panic(expected = "unequal shares")]
 fn tenants_get_equal_shares_beside_faster_uploads() {
     let mut model = Model::new(HOST_COUNT, 8, LINK_RATE / 16.0, BLOCK_BYTES / 4);
     let (start, mut uploaded_bytes) = (model.now, 0);
@@ -738,7 +737,6 @@ fn overload_is_refused_on_a_link_with_a_quarter_of_its_configured_rate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn get_that_is_queued_among_those_of_cut_off_hosts_is_served() {
     const DEAD_COUNT: usize = 32 * CONNECTIONS_PER_HOST;
     let mut model = Model::new(HOST_COUNT, 8, 125e6, 128 << 10);
@@ -747,5 +745,31 @@ fn get_that_is_queued_among_those_of_cut_off_hosts_is_served() {
     let transfer = model.submit_get("acme", DEAD_COUNT).transfer;
     (DEAD_COUNT / 2..DEAD_COUNT).for_each(|connection| _ = model.submit_get("acme", connection));
     model.run(2.0, |_| ());
-    assert!(model.gets[&transfer].finished_at.is_some(), "known issue: each newer get's probe takes 100 ms");
+    assert!(model.gets[&transfer].finished_at.is_some());
+}
+
+/// Between virtual machines, the round trip changes all the time, and the network pauses. Returns the gets' p99.
+fn measure_jittery_link(load: f64, max_pause_ms: u64) -> f64 {
+    let mut model = Model::new(24, 4, 870e6, 512 << 10);
+    model.host_rates = (0..24).map(|host| (host, 170e6)).collect();
+    let gets = model.run(20.0, |model| {
+        if model.random.random_ratio(1, 400) {
+            model.round_trip = Duration::from_micros(model.random.random_range(2_000..20_000));
+        }
+        if model.random.random_ratio(1, 15_000) {
+            model.frozen_until =
+                model.now + Duration::from_millis(model.random.random_range(0..=max_pause_ms));
+        }
+        model.offer_load("acme", 0..24 * CONNECTIONS_PER_HOST, load * model.link_rate);
+    });
+    compute_p99_ms(&gets)
+}
+
+/// A get takes 25 ms on its host's link. Without any window, the p99 is about 50, 65 and 170 ms.
+#[test]
+fn jitter_does_not_throttle_a_link_that_is_mostly_idle() {
+    let p99_ms =
+        [(0.1, 0), (0.3, 0), (0.3, 150)].map(|(load, max_pause_ms)| measure_jittery_link(load, max_pause_ms));
+    println!("p99 with jitter: {p99_ms:.0?} ms");
+    assert!(p99_ms[0] < 70.0 && p99_ms[1] < 120.0 && p99_ms[2] < 280.0, "{p99_ms:.0?}");
 }

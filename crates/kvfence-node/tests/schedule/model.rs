@@ -59,6 +59,8 @@ pub struct Model {
     pub link_rate: f64,
     pub thread_rate: f64,
     pub round_trip: Duration,
+    /// No packet moves before this time, as when a hypervisor does not run the network.
+    pub frozen_until: Timestamp,
     /// Before this time the threads wait for a core, and only the network runs.
     pub descheduled_until: Timestamp,
     /// The hosts that are slower than the link, with their rates. A host with rate 0 never answers.
@@ -117,6 +119,7 @@ impl Model {
             link_rate,
             thread_rate: f64::INFINITY,
             round_trip: Duration::from_micros(100),
+            frozen_until: Timestamp::ZERO,
             descheduled_until: Timestamp::ZERO,
             host_rates: BTreeMap::new(),
             paused_connections: Vec::new(),
@@ -183,12 +186,16 @@ impl Model {
         (self.busy_time, self.queue_delays) = (Duration::ZERO, Vec::new());
         while self.now < end {
             offer(self);
-            self.receive_acknowledgements();
+            if self.now >= self.frozen_until {
+                self.receive_acknowledgements();
+            }
             if self.now >= self.descheduled_until {
                 self.drive_connections();
                 self.cancel_overdue_gets();
             }
-            self.drain_link();
+            if self.now >= self.frozen_until {
+                self.drain_link();
+            }
             self.now += STEP;
         }
         let is_settled = |get: &&Get| {

@@ -221,7 +221,7 @@ impl Scheduler {
         if is_get {
             self.demand.record_uses(demand.block_count as u64 * demand.block_bytes, now);
         }
-        self.flows[connection].contact_at = now;
+        self.record_contact(connection, now);
         self.update_overload(now);
         let forecast = self.create_forecast(connection, &demand.tenant, now);
         let wait = forecast.estimate_time(0);
@@ -326,7 +326,8 @@ impl Scheduler {
     /// Whether the client of `flow` still takes payload. One that is cut off stalls only after its next grant, and a
     /// link that was silent until `silence_end` has issued few.
     pub(super) fn is_reader_active(&self, flow: &Flow, silence_end: Timestamp) -> bool {
-        !flow.is_stalled && (flow.contact_at >= silence_end || self.hosts[flow.host_index].is_same_host)
+        let host = &self.hosts[flow.host_index];
+        !flow.is_stalled && (host.contact_at >= silence_end || host.is_same_host)
     }
 
     /// Whether the payload of `flow` waits for the route to its host, and so delays no other host.

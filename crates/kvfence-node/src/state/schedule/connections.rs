@@ -64,6 +64,8 @@ impl Scheduler {
                 address: route.host,
                 is_same_host: route.is_same_host,
                 path,
+                contact_at: Timestamp::ZERO,
+                unanswered_grant_count: 0,
                 connection_count: 0,
                 backlogged_count: 0,
                 episode: None,
@@ -188,8 +190,10 @@ impl Scheduler {
         let is_late = lateness > MAX_REPORT_LATENESS;
         let granted_at = last_grant.map(|grant| grant.granted_at).filter(|_| !is_late);
         if delivered_bytes > 0 {
-            (flow.progress_at, flow.contact_at) = (now, now);
+            flow.progress_at = now;
+            self.record_contact(connection, now);
         }
+        let flow = &mut self.flows[connection];
         let (host_index, silence) = (flow.host_index, now.duration_since(flow.progress_at));
         let host_latency = self.hosts[host_index].path.latency();
         let stall_timeout = MIN_STALL_TIMEOUT.max(4 * host_latency.max(self.link.latency()));
@@ -223,6 +227,12 @@ impl Scheduler {
         let interval = is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL));
         self.flows[connection].report_at = interval.map(|interval| now + interval);
         interval
+    }
+
+    /// Records that the connection's host is reachable. A client pings a node for which its gets wait.
+    pub fn record_contact(&mut self, connection: ConnectionId, now: Timestamp) {
+        let host = &mut self.hosts[self.flows[connection].host_index];
+        (host.contact_at, host.unanswered_grant_count) = (now, 0);
     }
 
     /// Records that `byte_count` bytes of payload have arrived on the connection.

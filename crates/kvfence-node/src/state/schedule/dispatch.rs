@@ -1,5 +1,7 @@
 //! Chooses the connection that gets an idle thread.
 
+use std::cmp::Reverse;
+
 use kvfence_core::time::Timestamp;
 
 use super::flow::{Flow, FlowState};
@@ -135,7 +137,7 @@ impl Scheduler {
         let may_move = !self.link.is_window_full(now);
         let groups = idle_threads.flat_map(Thread::iter_candidates);
         let groups = groups.filter(|candidates| may_move || candidates[0].share != ShareId::MOVES);
-        let leading_shares = self.list_leading_shares(now);
+        let leading_shares = self.list_leading_shares();
         let choices =
             groups.clone().filter_map(|candidates| self.choose_candidate(candidates, &leading_shares, now));
         let choice = resuming.chain(choices).min()?;
@@ -146,33 +148,30 @@ impl Scheduler {
         if is_probe { self.choose_probe(groups.flatten(), now) } else { Some(choice) }
     }
 
-    /// Returns the candidate with the newest transfer, whose client has the latest proof that it is reachable. The oldest
-    /// transfers may be those of clients that are cut off, and each such probe would close the link for its timeout.
+    /// Returns the candidate whose host has the latest proof that it is reachable. The oldest transfers may be those of
+    /// hosts that are cut off, and each probe to one closes the link for its timeout, so each gets one before any gets more.
     fn choose_probe<'a>(
         &self,
         candidates: impl Iterator<Item = &'a Candidate>,
         now: Timestamp,
     ) -> Option<Choice> {
-        let find_newest_transfer = |candidate: &&Candidate| {
-            let queues = self.flows[candidate.connection].queues.iter();
-            queues.filter_map(|queue| queue.transfers.back()).map(|transfer| transfer.id).max()
+        let rank_candidate = |candidate: &&Candidate| {
+            let host = &self.hosts[candidate.host_index];
+            (Reverse(host.unanswered_grant_count), host.contact_at, Reverse(candidate.transfer))
         };
         let &Candidate { share, transfer, connection, .. } = candidates
             .filter(|candidate| !self.hosts[candidate.host_index].is_same_host)
             .filter(|candidate| self.may_send(&self.flows[candidate.connection], now))
-            .max_by_key(find_newest_transfer)?;
+            .max_by_key(rank_candidate)?;
         Some(Choice { virtual_bytes: self.shares.get_virtual_bytes(share), transfer, connection })
     }
 
     /// Returns the tenants that are sending on a full link, and have sent more than another one with a backlog. The
     /// kernel shares a link by socket, so they get no further one. That ends if it leaves the link idle.
-    fn list_leading_shares(&self, now: Timestamp) -> Vec<ShareId> {
-        if self.shares.count_competitors(None) < 2
-            || self
-                .get_link_rate()
-                .or_else(|| self.sum_host_rates(now))
-                .is_none_or(|rate| self.link.mean_rate() < rate * FULL_LINK_SHARE)
-        {
+    fn list_leading_shares(&self) -> Vec<ShareId> {
+        // Few hosts or uploads leave the link without an estimate. Its peak then shows whether this rule idles it.
+        let rate = self.get_link_rate().unwrap_or(self.link.get_peak_rate());
+        if self.shares.count_competitors(None) < 2 || self.link.mean_rate() <= rate * FULL_LINK_SHARE {
             return Vec::new();
         }
         let iter_flows = || {
@@ -187,14 +186,6 @@ impl Scheduler {
             .filter_map(|flow| flow.charged_share)
             .filter(|&share| self.shares.get_virtual_bytes(share) > min_bytes)
             .collect()
-    }
-
-    /// Returns the total rate to the hosts with a backlog, if the routes to all of them are saturated. With too few
-    /// hosts for an estimate of the link, that shows whether it may be full. Their own links may be the limit
-    /// instead, so no admission uses this rate.
-    fn sum_host_rates(&self, now: Timestamp) -> Option<f64> {
-        let hosts = self.hosts.iter().filter(|(_, host)| host.backlogged_count > 0 && !host.is_same_host);
-        hosts.map(|(_, host)| host.path.bytes_per_second().filter(|_| host.path.is_saturated(now))).sum()
     }
 
     /// Returns the oldest of one tenant's `candidates` whose host's window has room. A connection that cannot fill
@@ -255,6 +246,7 @@ impl Scheduler {
         if byte_count > flow.segment_bytes && !self.hosts[host_index].is_same_host {
             flow.set_last_position(self.link_queue.record_grant(connection, byte_count, now));
         }
+        self.hosts[host_index].unanswered_grant_count += 1;
         self.shares.charge(share, byte_count, grant_bytes);
         self.update_flow(connection, now);
         self.update_paths(host_index, |path| path.record_grant(now));

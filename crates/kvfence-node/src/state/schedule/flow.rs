@@ -71,8 +71,6 @@ pub(super) struct Flow {
     /// The counted bytes that may be waiting for the reader's process. They close the host's window only for this flow.
     pub(super) host_lagging_bytes: u64,
     pub(super) progress_at: Timestamp,
-    /// The client's last request or acknowledgement.
-    pub(super) contact_at: Timestamp,
     /// When the next report is due; `None` if no payload is in flight.
     pub(super) report_at: Option<Timestamp>,
     /// Whether the scheduler's list of flows with a backlog has this one.
@@ -99,7 +97,6 @@ impl Flow {
             link_lagging_bytes: 0,
             host_lagging_bytes: 0,
             progress_at: Timestamp::ZERO,
-            contact_at: Timestamp::ZERO,
             report_at: None,
             is_listed: false,
             segment_bytes: route.segment_bytes,

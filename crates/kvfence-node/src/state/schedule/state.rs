@@ -24,6 +24,10 @@ pub(super) struct Host {
     /// Its payload does not pass the link.
     pub(super) is_same_host: bool,
     pub(super) path: Path,
+    /// Its last get, ping or acknowledgement.
+    pub(super) contact_at: Timestamp,
+    /// The grants since `contact_at`.
+    pub(super) unanswered_grant_count: u64,
     pub(super) connection_count: usize,
     /// Its connections with payload that is queued or in flight.
     pub(super) backlogged_count: usize,
