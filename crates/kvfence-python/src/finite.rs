@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 
 use crate::arguments::create_value_error;
 use crate::memory::Segments;
+use crate::scan::run_scan;
 
 /// A floating-point format in the host's byte order.
 #[derive(Clone, Copy)]
@@ -73,5 +74,5 @@ pub(crate) fn is_finite(source: &Bound<'_, PyAny>, dtype: &str) -> PyResult<bool
             format.element_bytes
         )));
     }
-    Ok(source.py().detach(|| slices.iter().all(|each| format.is_finite(each))))
+    Ok(run_scan(source.py(), segments.byte_count, || slices.iter().all(|each| format.is_finite(each))))
 }

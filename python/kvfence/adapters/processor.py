@@ -130,5 +130,5 @@ def _get_mkl_thread_counts() -> list[str]:
 
 @functools.cache
 def _load_openmp_runtime() -> ctypes.CDLL:
-    # A symbol lookup also searches the dependencies of this library.
-    return ctypes.CDLL(torch._C.__file__)
+    # A symbol lookup also searches the dependencies of this library. Calls through `PyDLL` keep the GIL.
+    return ctypes.PyDLL(torch._C.__file__)

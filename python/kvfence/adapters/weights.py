@@ -4,6 +4,7 @@ The digest sees only parameters and buffers. An engine that repacks weights into
 on the CPU and some quantization methods do, needs `weight_files`.
 """
 
+import ctypes
 import hashlib
 import logging
 import os
@@ -14,6 +15,8 @@ from typing import Any, TypeVar
 
 import torch
 
+import kvfence
+from kvfence._native import compute_checksum
 from kvfence.adapters.common import compute_digest, view_bytes
 
 _logger = logging.getLogger(__name__)
@@ -87,8 +90,14 @@ class WeightsGuard:
         views_by_device: dict[torch.device, list[torch.Tensor]] = {}
         self._is_sampled = is_sampled
         select_views = _select_sample if is_sampled else _select_words
-        for tensor in tensors:
-            views_by_device.setdefault(tensor.device, []).extend(select_views(_view_span(tensor)))
+        host_views = []
+        for flat in map(_view_span, tensors):
+            if flat.is_cpu and type(flat) is torch.Tensor and not is_sampled:
+                host_views.append(flat)
+            else:
+                views_by_device.setdefault(flat.device, []).extend(select_views(flat))
+        # One call reads these. Each PyTorch operation would have to regain the GIL from a busy thread.
+        self._host_memory: kvfence.Segments | None = _export_bytes(host_views)
         # The views keep the memory allocated, so that a new tensor cannot get an old one's address.
         self._view_groups: list[Sequence[torch.Tensor]] = [each for each in views_by_device.values() if each]
         self._samples = self._read_samples()
@@ -99,16 +108,19 @@ class WeightsGuard:
         if not self._has_changed and (
             self._inspect_model()[0] != self._structure or self._read_samples() != self._samples
         ):
-            self._has_changed, self._view_groups = True, []
+            self._has_changed, self._view_groups, self._host_memory = True, [], None
         return self._has_changed
 
     def list_tensor_versions(self) -> list[object]:
         """Return the address, layout and write counter that each tensor had at the guard's creation."""
         return [each for each in self._structure if isinstance(each, tuple)]
 
-    def _read_samples(self) -> list[bytes]:
-        # `torch.equal` would wake PyTorch's thread pool and compare one byte at a time.
-        return [self._reduce_views(views).numpy(force=True).tobytes() for views in self._view_groups]
+    def _read_samples(self) -> list[object]:
+        return [
+            self._host_memory and compute_checksum(self._host_memory, torch.get_num_threads()),
+            # `torch.equal` would wake PyTorch's thread pool and compare one byte at a time.
+            *(self._reduce_views(views).numpy(force=True).tobytes() for views in self._view_groups),
+        ]
 
     def _reduce_views(self, views: Sequence[torch.Tensor]) -> torch.Tensor:
         if self._is_sampled:
@@ -128,7 +140,7 @@ class WeightsGuard:
         ]
         # A slice or a transposition has the address and the write counter of its source.
         versions = [
-            (each.data_ptr(), each.dtype, each.shape, each.stride(), each.is_inference() or each._version)
+            (each.data_ptr(), each.dtype, each.shape, each.stride(), _get_write_count(each))
             for each in tensors
         ]
         return [*modules, *map(type, modules), *versions], tensors
@@ -144,6 +156,26 @@ def _view_span(tensor: torch.Tensor) -> torch.Tensor:
     """Return the bytes from the first element to the last, without a copy."""
     last_index = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
     return tensor.detach().as_strided([last_index + 1 if tensor.numel() else 0], [1]).view(torch.uint8)
+
+
+def _export_bytes(views: Sequence[torch.Tensor]) -> kvfence.Segments | None:
+    """Return the memory of the byte `views`, which it keeps. It is valid until their addresses change."""
+    buffers = []
+    for flat in filter(len, views):
+        # `numpy()` would forbid the model's owner to resize the storage.
+        buffers.append((ctypes.c_char * len(flat)).from_address(flat.data_ptr()))
+        vars(buffers[-1])["tensor"] = flat
+    if not buffers:
+        return None
+    return kvfence.Regions(buffers).select_ranges(
+        [0] * len(buffers), list(map(len, buffers)), range(len(buffers))
+    )
+
+
+def _get_write_count(tensor: torch.Tensor) -> int | None:
+    """An inference tensor has no counter. `is_inference()` would release the GIL."""
+    has_counter = torch._C._dispatch_keys(tensor).has(torch._C.DispatchKey.ADInplaceOrView)
+    return tensor._version if has_counter else None
 
 
 def _select_words(flat: torch.Tensor) -> list[torch.Tensor]:

@@ -1,5 +1,8 @@
 """The digest of loaded weights, and the detection of changes."""
 
+import gc
+import sys
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -10,6 +13,8 @@ pytest.importorskip("transformers")
 import torch
 from models import create_model
 
+from kvfence._native import compute_checksum
+from kvfence.adapters.transformers_model import ModelGuard
 from kvfence.adapters.weights import CHUNK_BYTES, WeightsGuard, compute_weights_digest
 
 
@@ -85,3 +90,46 @@ def test_guard_detects_a_write_to_inference_tensors() -> None:
         assert not guard.has_changed()
         model.lm_head.weight.mul_(2)
     assert guard.has_changed()
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_checksum_covers_each_chunk_whatever_the_thread_count(thread_count: int) -> None:
+    buffers = [bytearray(5), bytearray((40 << 20) + 1)]
+    checksums = [compute_checksum(buffers, 2)]
+    assert compute_checksum(buffers, thread_count) == checksums[0]
+    # Equal changes in two chunks must not cancel each other.
+    for buffer_index, offset in [(0, 4), (1, 0), (1, 16 << 20), (1, -1)]:
+        buffers[buffer_index][offset] = 1
+        checksums.append(compute_checksum(buffers, thread_count))
+    assert len(set(checksums)) == len(checksums)
+
+
+def test_guard_lets_the_owner_resize_a_storage() -> None:
+    model = create_model()
+    guard = WeightsGuard(model)
+    model.lm_head.weight.untyped_storage().resize_(0)
+    assert guard.has_changed()
+
+
+def test_check_of_a_small_model_never_releases_the_gil() -> None:
+    """Regaining the GIL from a busy thread takes a switch interval each time."""
+    guard, is_done, turns = ModelGuard(create_model(num_hidden_layers=8)), threading.Event(), []
+
+    def count_turns() -> None:
+        while not is_done.wait(0.0001):
+            turns.append(None)
+
+    assert not guard.has_changed()
+    switch_interval = sys.getswitchinterval()
+    sys.setswitchinterval(100)
+    gc.disable()
+    (thread := threading.Thread(target=count_turns)).start()
+    try:
+        turn_count = len(turns)
+        results = [guard.has_changed() for _ in range(20)]
+        assert (len(turns), any(results)) == (turn_count, False)
+    finally:
+        is_done.set()
+        thread.join()
+        gc.enable()
+        sys.setswitchinterval(switch_interval)
