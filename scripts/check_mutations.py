@@ -144,7 +144,14 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "$OLD if $OFF { block.memory.release_early(); }",
         ),
     ],
-    "buffer-revocation": [Edit("client/src/access.rs", "(!state.is_revoked)", "($OFF || !state.is_revoked)")],
+    "buffer-revocation": [
+        Edit("client/src/access.rs", "(state & REVOKED == 0)", "($OFF || state & REVOKED == 0)"),
+        Edit(
+            "client/src/access.rs",
+            "CopyPermit::new(&self.state)",
+            "CopyPermit::new(if $OFF { Box::leak(Box::default()) } else { &self.state })",
+        ),
+    ],
     "authorization": [
         Edit(
             "node/src/state/session/authorization.rs",

@@ -1,5 +1,6 @@
-//! The caller's memory. I/O threads reach it only through [`CallerMemory`], for one non-blocking
-//! copy at a time, and a call revokes that access before it reports its end.
+//! The caller's memory. I/O threads reach it only through [`CallerMemory`], for one interruptible
+//! copy at a time, and a call revokes that access before it reports its end. No system call gets its address to read
+//! or write, because nothing can interrupt a thread that is preempted in one.
 #![allow(unsafe_code)]
 
 use std::ops::Range;
@@ -7,9 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kvfence_core::checksum::BlockHasher;
-use kvfence_net::copy::copy_and_hash;
 use kvfence_net::pages::{HUGE_PAGE_BYTES, is_resident, may_fault_huge_page, prepare_huge_page};
-use rustix::mm::{Advice, madvise};
+use kvfence_net::revocable::CopyPermit;
 
 use crate::access::AccessControl;
 
@@ -167,50 +167,55 @@ impl CallerMemory {
                 let entry = &self.prefaulted_pages[page_number % self.prefaulted_pages.len()];
                 let page_start = page_number * HUGE_PAGE_BYTES;
                 if entry.load(Ordering::Relaxed) != page_start + HUGE_PAGE_BYTES {
-                    self.prefault_page(page_start.max(start));
+                    self.prefault_page(piece.address.with_addr(page_start.max(start)));
                     entry.store(page_start + HUGE_PAGE_BYTES, Ordering::Relaxed);
                 }
             }
         }
     }
 
-    fn prefault_page(&self, address: usize) {
-        let page_address = address - address % rustix::param::page_size();
+    fn prefault_page(&self, address: *mut u8) {
+        let page_address = address.addr() - address.addr() % rustix::param::page_size();
         if self.access.is_released() || is_resident(page_address) || !may_fault_huge_page(page_address) {
             return;
         }
         prepare_huge_page();
-        let Some(_guard) = self.access.acquire() else { return };
-        // SAFETY: the guard delays the release, so the page is mapped, and this advice changes no
-        // byte. Kernels before 5.14 refuse it.
-        _ = unsafe { madvise(std::ptr::without_provenance_mut(page_address), 1, Advice::LinuxPopulateWrite) };
+        let Some(guard) = self.access.acquire() else { return };
+        // SAFETY: as in `write`. The byte keeps its value.
+        unsafe { guard.permit.touch(address) };
     }
 
     /// Copies `source` to `offset` of a restore's memory and adds it to `hasher`. `false` if access is revoked.
     pub(crate) fn write(&self, offset: usize, source: &[u8], hasher: &mut BlockHasher) -> bool {
-        let Some(_guard) = self.access.acquire() else { return false };
-        let mut start = 0;
-        for piece in self.segments.find_pieces(offset..offset + source.len()) {
-            let source = &source[start..start + piece.length];
-            start += piece.length;
-            // SAFETY: the guard delays the release, so the contract of `new` holds. A block has one
-            // source at a time, and gets another only after that one has stopped, so no other thread writes
-            // this range.
-            let destination = unsafe { std::slice::from_raw_parts_mut(piece.address, piece.length) };
-            copy_and_hash(destination, source, hasher);
-        }
-        true
+        self.copy_pieces(offset, source.len(), |permit, address, range| {
+            // SAFETY: the contract of `new` holds until the release, which ends the permit's copies. A block has one
+            // source at a time, and gets another only after that one has stopped, so no other thread writes this range.
+            unsafe { permit.write_and_hash(address, &source[range], hasher) }
+        })
     }
 
-    /// Passes `range` of a store's memory to `read`, which must not block. `None` if access is revoked.
-    pub(crate) fn read<T>(&self, range: Range<usize>, read: impl FnOnce(&[&[u8]]) -> T) -> Option<T> {
-        let _guard = self.access.acquire()?;
-        let pieces = self.segments.find_pieces(range).map(|piece| {
-            // SAFETY: the guard delays the release, so the contract of `new` holds, and the
-            // slices cannot outlive `read`.
-            unsafe { std::slice::from_raw_parts(piece.address.cast_const(), piece.length) }
-        });
-        Some(read(&pieces.collect::<Vec<_>>()))
+    /// Fills `destination` from `offset` of a store's memory and adds it to `hasher`. `false` if access is revoked.
+    pub(crate) fn read(&self, offset: usize, destination: &mut [u8], hasher: &mut BlockHasher) -> bool {
+        self.copy_pieces(offset, destination.len(), |permit, address, range| {
+            // SAFETY: the contract of `new` holds until the release, which ends the permit's copies.
+            unsafe { permit.read_and_hash(&mut destination[range], address, hasher) }
+        })
+    }
+
+    /// Passes `copy` the address of each piece, and its range relative to `offset`. Returns whether all were copied.
+    fn copy_pieces(
+        &self,
+        offset: usize,
+        byte_count: usize,
+        mut copy: impl FnMut(&CopyPermit, *mut u8, Range<usize>),
+    ) -> bool {
+        let Some(guard) = self.access.acquire() else { return false };
+        let mut start = 0;
+        for piece in self.segments.find_pieces(offset..offset + byte_count) {
+            copy(&guard.permit, piece.address, start..start + piece.length);
+            start += piece.length;
+        }
+        start == byte_count && !guard.permit.is_revoked()
     }
 }
 
@@ -260,11 +265,12 @@ mod tests {
             unsafe { CallerMemory::new(buffers.iter_mut().map(|buffer| Segment::from(&mut buffer[..]))) };
         let mut hasher = BlockHasher::new(&KEY);
         memory.write(1, &[1, 2, 3, 4, 5], &mut hasher);
-        assert_eq!(memory.read(2..7, |pieces| pieces.concat()), Some(vec![2, 3, 4, 5, 0]));
+        let mut copy = [9; 5];
+        assert_eq!((memory.read(2, &mut copy, &mut BlockHasher::new(&KEY)), copy), (true, [2, 3, 4, 5, 0]));
         memory.access.revoke();
         memory.write(0, &[9; 8], &mut hasher);
         assert_eq!(hasher.finish(), Checksum::compute(&KEY, &[1, 2, 3, 4, 5]));
-        assert_eq!(memory.read(0..1, |_| ()), None);
+        assert!(!memory.read(0, &mut copy, &mut BlockHasher::new(&KEY)));
         assert_eq!(buffers.concat(), [0, 1, 2, 3, 4, 5, 0, 0]);
     }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use kvfence_net::revocable::enable_interruptions;
 use kvfence_net::{WorkerPool, get_default_thread_count, request_short_time_slice};
 use tokio::runtime::Handle;
 
@@ -25,6 +26,7 @@ impl Runtime {
         let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
         let control = WorkerPool::new("kvfence-control", 3)?;
         control.get_handle(1).spawn(async { request_short_time_slice() });
+        control.get_handle(2).spawn(async { enable_interruptions() });
         Ok(Self {
             workers: Arc::new(workers),
             callbacks: CallbackPool::new(control.get_handle(0).clone())?,

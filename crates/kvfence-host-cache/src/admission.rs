@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use kvfence_core::checksum::BlockHasher;
 use kvfence_core::message::Commit;
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
-use kvfence_net::copy::{copy_and_hash, copy_streaming, hash_bytes};
+use kvfence_net::copy::copy_streaming;
 
 use crate::backlog::{Buffer, Candidate, Job};
 use crate::directory::Directory;
@@ -71,12 +70,9 @@ impl Drop for Admission {
 pub struct StoredCopy(pub(crate) Admission);
 
 impl StoredCopy {
-    /// Appends `bytes`, and adds them to `hasher` in the same pass.
-    pub fn write_and_hash(&mut self, bytes: &[u8], hasher: &mut BlockHasher) {
-        match self.0.advance(bytes.len()) {
-            Some(target) => copy_and_hash(target, bytes, hasher),
-            None => hash_bytes(bytes, hasher),
-        }
+    /// See [`Admission::write`].
+    pub fn write(&mut self, bytes: &[u8]) {
+        self.0.write(bytes);
     }
 
     /// Returns the admission of the block. Call it only if the node with `epoch` has made these bytes `commit`, in

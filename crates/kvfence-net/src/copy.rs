@@ -7,7 +7,7 @@
 use kvfence_core::checksum::BlockHasher;
 
 #[cfg(target_arch = "x86_64")]
-use crate::fold::Kernel;
+use crate::{fold::Kernel, revocable::CopyPermit};
 
 /// Copies `source` to `destination`, which the CPU will not read again soon.
 ///
@@ -30,10 +30,11 @@ pub fn copy_streaming(destination: &mut [u8], source: &[u8]) {
 pub fn copy_and_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
     assert_eq!(destination.len(), source.len(), "the lengths of destination and source differ");
     #[cfg(target_arch = "x86_64")]
-    if source.len() >= x86::MIN_STREAMING_BYTES
-        && let Some(kernel) = Kernel::list_supported().next()
-    {
-        return kernel.copy_and_hash(destination, source, hasher);
+    if find_streaming_kernel(source.len()).is_some() {
+        // SAFETY: `destination` is borrowed exclusively, and has the length of `source`.
+        return unsafe {
+            CopyPermit::create_permanent().write_and_hash(destination.as_mut_ptr(), source, hasher)
+        };
     }
     hasher.update(source);
     copy_streaming(destination, source);
@@ -42,12 +43,15 @@ pub fn copy_and_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHa
 /// Adds `source` to `hasher`, twice as fast as [`BlockHasher::update`] on processors whose widest multiplier has 256 bits.
 pub fn hash_bytes(source: &[u8], hasher: &mut BlockHasher) {
     #[cfg(target_arch = "x86_64")]
-    if source.len() >= x86::MIN_STREAMING_BYTES
-        && let Some(kernel) = Kernel::list_supported().next().filter(|kernel| kernel.vector_bits == 256)
-    {
+    if let Some(kernel) = find_streaming_kernel(source.len()).filter(|kernel| kernel.vector_bits == 256) {
         return kernel.hash(source, hasher);
     }
     hasher.update(source);
+}
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) fn find_streaming_kernel(byte_count: usize) -> Option<Kernel> {
+    (byte_count >= x86::MIN_STREAMING_BYTES).then(|| Kernel::list_supported().next())?
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -1,4 +1,4 @@
-//! The checksum's inner loop on x86-64, which can also stream its bytes to a destination.
+//! The checksum's inner loop on x86-64, which can also copy its bytes.
 //!
 //! The checksum library cannot copy, and uses vectors of 128 bits on processors without AVX-512.
 #![allow(unsafe_code, reason = "vector instructions")]
@@ -7,14 +7,46 @@ use std::arch::x86_64::*;
 
 use kvfence_core::checksum::{BlockHasher, compute_fold_factors};
 
-/// The bytes of one iteration. Its vectors are folded independently of each other, which hides the multiplier's latency.
-const GROUP_BYTES: usize = 256;
+use crate::revocable::CopyPermit;
+use crate::rseq::{GROUP_BYTES, copy_group};
 
-/// The aligned destination of one iteration.
-#[repr(C, align(64))]
-struct Group([u8; GROUP_BYTES]);
+/// The alignment of a non-temporal store.
+const LINE_BYTES: usize = 64;
+/// The stores of a read keep its loads from running ahead, so it prefetches this far. A prefetch never faults.
+const PREFETCH_BYTES: usize = 8192;
 
-type Fold = unsafe fn(Option<&mut [Group]>, &[[u8; GROUP_BYTES]], u64) -> [u8; GROUP_BYTES];
+/// Which side of a copy its permit guards. The other side is hashed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    /// The destination, which gets non-temporal stores.
+    Write,
+    /// The source. The destination stays in the CPU's cache.
+    Read,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Transfer<'a> {
+    pub(crate) permit: &'a CopyPermit<'a>,
+    pub(crate) direction: Direction,
+    pub(crate) destination: *mut u8,
+    pub(crate) source: *const u8,
+}
+
+impl Transfer<'_> {
+    #[inline(always)]
+    fn advance(self, byte_count: usize) -> Self {
+        let (destination, source) =
+            (self.destination.wrapping_add(byte_count), self.source.wrapping_add(byte_count));
+        Self { destination, source, ..self }
+    }
+
+    fn get_hashed_address(self) -> *const u8 {
+        if self.direction == Direction::Write { self.source } else { self.destination }
+    }
+}
+
+/// An iteration takes one group. Its vectors are folded independently of each other, which hides the multiplier's latency.
+type Fold = unsafe fn(Option<Transfer>, *const u8, usize, u64) -> [u8; GROUP_BYTES];
 
 /// A loop that the processor supports.
 #[derive(Clone, Copy)]
@@ -43,53 +75,74 @@ impl Kernel {
 
     /// Adds `source` to `hasher`.
     pub(crate) fn hash(self, source: &[u8], hasher: &mut BlockHasher) {
-        let (groups, tail) = source.as_chunks();
-        self.fold_groups(None, groups, hasher);
+        let (groups, tail) = source.split_at(source.len() - source.len() % GROUP_BYTES);
+        // SAFETY: `groups` is readable.
+        unsafe { self.fold_groups(None, groups.as_ptr(), groups.len(), hasher) };
         hasher.update(tail);
     }
 
-    /// Adds `source` to `hasher`, and copies it to `destination` of the same length with non-temporal stores.
-    pub(crate) fn copy_and_hash(self, destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
-        // SAFETY: every bit pattern is a valid `Group`.
-        let (head, groups, tail) = unsafe { destination.align_to_mut::<Group>() };
-        let (source_head, rest) = source.split_at(head.len());
-        let (source_groups, source_tail) = rest.split_at(size_of_val(groups));
-        head.copy_from_slice(source_head);
-        hasher.update(source_head);
-        self.fold_groups(Some(groups), source_groups.as_chunks().0, hasher);
-        tail.copy_from_slice(source_tail);
-        hasher.update(source_tail);
-    }
-
-    fn fold_groups(
+    /// Copies `byte_count` bytes, and adds them to `hasher`.
+    ///
+    /// # Safety
+    /// See [`CopyPermit::copy`]. The hashed side must be initialized.
+    pub(crate) unsafe fn copy_and_hash(
         self,
-        destination: Option<&mut [Group]>,
-        source: &[[u8; GROUP_BYTES]],
+        transfer: Transfer,
+        byte_count: usize,
         hasher: &mut BlockHasher,
     ) {
-        if !source.is_empty() {
-            // SAFETY: `list_supported` has checked the processor's features.
-            hasher.update_folded(size_of_val(source), |register| unsafe {
-                (self.fold)(destination, source, register)
+        let head_bytes = byte_count.min(transfer.destination.addr().wrapping_neg() % LINE_BYTES);
+        let (groups, tail_bytes) = (transfer.advance(head_bytes), (byte_count - head_bytes) % GROUP_BYTES);
+        // SAFETY: the three parts cover the caller's range, and the groups start at an aligned destination.
+        unsafe {
+            let copy_part = |part: Transfer, byte_count, hasher: &mut BlockHasher| {
+                part.permit.copy(part.destination, part.source, byte_count);
+                hasher.update(std::slice::from_raw_parts(part.get_hashed_address(), byte_count));
+            };
+            copy_part(transfer, head_bytes, hasher);
+            self.fold_groups(
+                Some(groups),
+                groups.get_hashed_address(),
+                byte_count - head_bytes - tail_bytes,
+                hasher,
+            );
+            copy_part(transfer.advance(byte_count - tail_bytes), tail_bytes, hasher);
+        }
+    }
+
+    /// # Safety
+    /// `byte_count` must be whole groups. That much must be readable at `address`, and valid for the aligned `transfer`.
+    unsafe fn fold_groups(
+        self,
+        transfer: Option<Transfer>,
+        address: *const u8,
+        byte_count: usize,
+        hasher: &mut BlockHasher,
+    ) {
+        if byte_count > 0 {
+            // SAFETY: `list_supported` has checked the processor's features, and the caller the memory.
+            hasher.update_folded(byte_count, |register| unsafe {
+                (self.fold)(transfer, address, byte_count, register)
             });
         }
     }
 }
 
-/// Defines a function that returns one group with the checksum of `source`, whose start is XORed with `register`.
+/// Defines a function that returns one group with the checksum of the bytes at `address`, whose start is XORed with `register`.
 macro_rules! define_fold {
-    ($name:ident, $features:literal, $vector:ty, $load:ident, $stream:ident, $xor:ident, $multiply:ident) => {
+    ($name:ident, $features:literal, $vector:ty, $load:ident, $xor:ident, $multiply:ident, $class:ident, $move:literal, $stream:literal) => {
         #[target_feature(enable = $features)]
-        fn $name(
-            mut destination: Option<&mut [Group]>,
-            source: &[[u8; GROUP_BYTES]],
+        unsafe fn $name(
+            transfer: Option<Transfer>,
+            address: *const u8,
+            byte_count: usize,
             register: u64,
         ) -> [u8; GROUP_BYTES] {
             const VECTOR_COUNT: usize = GROUP_BYTES / size_of::<$vector>();
             const FACTORS: [[u64; 2]; 4] = [compute_fold_factors(GROUP_BYTES); 4];
             let mut start = [0; GROUP_BYTES / 8];
             start[0] = register;
-            // SAFETY: all types are plain bytes, each load and store lies within its array, and a `Group` is aligned.
+            // SAFETY: all types are plain bytes, and the contract of `fold_groups` covers each load and store.
             // The fence comes before any other access to the destination.
             unsafe {
                 let factors = $load(FACTORS.as_ptr().cast());
@@ -97,15 +150,28 @@ macro_rules! define_fold {
                 let mut carries =
                     std::mem::transmute::<[u64; GROUP_BYTES / 8], [$vector; VECTOR_COUNT]>(start);
                 let mut sums = carries;
-                for (group_index, group) in source.iter().enumerate() {
-                    let target = destination
-                        .as_mut()
-                        .map(|groups| groups[group_index].0.as_mut_ptr().cast::<$vector>());
-                    for index in 0..VECTOR_COUNT {
-                        let value = $load(group.as_ptr().cast::<$vector>().add(index).cast());
-                        if let Some(target) = target {
-                            $stream(target.add(index).cast(), value);
+                for offset in (0..byte_count / GROUP_BYTES).map(|index| index * GROUP_BYTES) {
+                    if let Some(Transfer { permit, direction, destination, source }) =
+                        transfer.map(|transfer| transfer.advance(offset))
+                    {
+                        if direction == Direction::Read && offset + PREFETCH_BYTES < byte_count {
+                            for line in (0..GROUP_BYTES / LINE_BYTES).map(|index| index * LINE_BYTES) {
+                                _mm_prefetch::<_MM_HINT_T1>(
+                                    source.wrapping_add(PREFETCH_BYTES + line).cast(),
+                                );
+                            }
                         }
+                        match direction {
+                            Direction::Write => {
+                                copy_group!(permit, destination, source, $vector, $class, $move, $stream)
+                            }
+                            Direction::Read => {
+                                copy_group!(permit, destination, source, $vector, $class, $move, $move)
+                            }
+                        }
+                    }
+                    for index in 0..VECTOR_COUNT {
+                        let value = $load(address.add(offset).cast::<$vector>().add(index).cast());
                         sums[index] = $xor(carries[index], value);
                         carries[index] = $xor(
                             $multiply::<0x00>(sums[index], factors),
@@ -113,7 +179,7 @@ macro_rules! define_fold {
                         );
                     }
                 }
-                if destination.is_some() {
+                if transfer.is_some_and(|transfer| transfer.direction == Direction::Write) {
                     _mm_sfence();
                 }
                 std::mem::transmute::<[$vector; VECTOR_COUNT], [u8; GROUP_BYTES]>(sums)
@@ -127,27 +193,33 @@ define_fold!(
     "avx512f,vpclmulqdq",
     __m512i,
     _mm512_loadu_si512,
-    _mm512_stream_si512,
     _mm512_xor_si512,
-    _mm512_clmulepi64_epi128
+    _mm512_clmulepi64_epi128,
+    zmm_reg,
+    "vmovdqu64",
+    "vmovntdq"
 );
 define_fold!(
     fold_256,
     "avx2,vpclmulqdq",
     __m256i,
     _mm256_loadu_si256,
-    _mm256_stream_si256,
     _mm256_xor_si256,
-    _mm256_clmulepi64_epi128
+    _mm256_clmulepi64_epi128,
+    ymm_reg,
+    "vmovdqu",
+    "vmovntdq"
 );
 define_fold!(
     fold_128,
     "pclmulqdq",
     __m128i,
     _mm_loadu_si128,
-    _mm_stream_si128,
     _mm_xor_si128,
-    _mm_clmulepi64_si128
+    _mm_clmulepi64_si128,
+    xmm_reg,
+    "movdqu",
+    "movntdq"
 );
 
 #[cfg(test)]
@@ -169,17 +241,22 @@ mod tests {
         ) {
             let key = BlockKey(key);
             for kernel in Kernel::list_supported() {
-                let mut destination = vec![0; offset + source.len() + 300];
-                let mut hashers = [BlockHasher::new(&key), BlockHasher::new(&key)];
-                let pieces = destination[offset..][..source.len()].chunks_mut(piece_bytes);
-                for (piece, source_piece) in pieces.zip(source.chunks(piece_bytes)) {
-                    kernel.copy_and_hash(piece, source_piece, &mut hashers[0]);
-                    kernel.hash(source_piece, &mut hashers[1]);
+                for direction in [Direction::Write, Direction::Read] {
+                    let mut destination = vec![0; offset + source.len() + 300];
+                    let mut hashers = [BlockHasher::new(&key), BlockHasher::new(&key)];
+                    let pieces = destination[offset..][..source.len()].chunks_mut(piece_bytes);
+                    for (piece, source_piece) in pieces.zip(source.chunks(piece_bytes)) {
+                        let (permit, source) = (&CopyPermit::create_permanent(), source_piece.as_ptr());
+                        let transfer = Transfer { permit, direction, destination: piece.as_mut_ptr(), source };
+                        // SAFETY: `piece` has the length of `source_piece`.
+                        unsafe { kernel.copy_and_hash(transfer, source_piece.len(), &mut hashers[0]) };
+                        kernel.hash(source_piece, &mut hashers[1]);
+                    }
+                    for hasher in hashers {
+                        assert_eq!((hasher.finish(), hasher.byte_count()), (Checksum::compute(&key, &source), source.len()));
+                    }
+                    assert_eq!(destination, [&vec![0; offset][..], &source, &[0; 300]].concat());
                 }
-                for hasher in hashers {
-                    assert_eq!((hasher.finish(), hasher.byte_count()), (Checksum::compute(&key, &source), source.len()));
-                }
-                assert_eq!(destination, [&vec![0; offset][..], &source, &[0; 300]].concat());
             }
         }
     }

@@ -11,6 +11,8 @@ pub mod descriptors;
 mod dial;
 mod error;
 #[cfg(target_arch = "x86_64")]
+mod fault_filter;
+#[cfg(target_arch = "x86_64")]
 mod fold;
 pub mod fork;
 mod handshake;
@@ -19,7 +21,10 @@ pub mod machine_memory;
 pub mod pages;
 mod receiver;
 mod resolver;
+pub mod revocable;
 mod revocation;
+#[cfg(target_arch = "x86_64")]
+mod rseq;
 mod scratch;
 mod security;
 mod send_queue;

@@ -35,9 +35,8 @@ extern "C" fn delay_first_write(_: libc::c_int) {
     set_buffer_protection(libc::PROT_READ | libc::PROT_WRITE);
 }
 
-/// A known issue. See `journal/bugs/late-calls.md`.
+#[cfg_attr(not(target_arch = "x86_64"), should_panic(expected = "the restore is late"))]
 #[test]
-#[should_panic(expected = "the restore is late")]
 fn restore_meets_its_deadline_while_another_thread_is_stopped_in_a_copy() {
     let cluster =
         LocalCluster::start(ClusterConfig::new(find_kvfence_executable().unwrap(), 1, 8 << 20)).unwrap();
@@ -68,4 +67,9 @@ fn restore_meets_its_deadline_while_another_thread_is_stopped_in_a_copy() {
         elapsed <= TIMEOUT + Duration::from_millis(50) + delay,
         "the restore is late: it took {elapsed:?} with a timeout of {TIMEOUT:?}"
     );
+
+    set_buffer_protection(libc::PROT_READ | libc::PROT_WRITE);
+    buffer.fill(0);
+    std::thread::sleep((STOP_DURATION + Duration::from_millis(300)).saturating_sub(elapsed));
+    assert!(buffer.iter().all(|&byte| byte == 0), "the stopped thread wrote after the restore had returned");
 }

@@ -26,9 +26,12 @@ use crate::sync::Mutex;
 
 /// A thread runs other threads' inputs this often in a row, and then returns to its own sockets.
 const MAX_FLUSH_ROUNDS: usize = 4;
-/// How long the state machine has to end a call. After that the call gets its fallback outcome, which has only the
-/// settled blocks. The rest of the 50 ms after a deadline is for scheduling the caller's thread.
-const END_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long the state machine and the running copies have to end a call. After that the call gets its fallback outcome,
+/// which has only the settled blocks, and the copies are interrupted. The rest of the 50 ms after a deadline is for
+/// scheduling the caller's thread.
+pub(super) const END_TIMEOUT: Duration = Duration::from_millis(20);
+/// When an interruption that has failed is repeated.
+const INTERRUPT_INTERVAL: Duration = Duration::from_millis(2);
 /// How often a client with a token file compares the token's version. That reads no file.
 const TOKEN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -139,30 +142,36 @@ impl Driver {
 
     /// Ends the call if it is running, and waits until no thread accesses its memory.
     pub(crate) fn end_call<'a>(&self, context: &'a Arc<CallContext>, reason: Reason) -> &'a Arc<LazyOutcome> {
-        if !self.request_end(context, reason) && context.wait_for_outcome(END_TIMEOUT).is_none() {
+        self.request_end(context, reason);
+        let mut timeout = END_TIMEOUT;
+        loop {
+            if let Some(outcome) = context.wait_for_outcome(timeout) {
+                return outcome;
+            }
             self.force_end(context, reason);
+            timeout = INTERRUPT_INTERVAL;
         }
-        context.wait_for_outcome(Duration::MAX).expect("a call has an outcome after its release")
     }
 
-    /// Asks the state machine to end the call. Returns whether the call has an outcome and its access is revoked.
+    /// Asks the state machine to end the call. Returns whether the call has an outcome and its memory is released.
     fn request_end(&self, context: &Arc<CallContext>, reason: Reason) -> bool {
         if context.outcome.get().is_none() {
             self.submit_input(Input::EndCall(context.clone(), reason));
         }
         // The thread that set the outcome may be preempted before it revokes the access.
-        context.outcome.get().inspect(|_| context.memory.access.revoke()).is_some()
+        context.outcome.get().is_some() && context.memory.access.revoke()
     }
 
-    /// Ends a call without the state machine, whose lock may belong to a preempted thread. `request_end` must
-    /// precede this, so that the state machine ends the call before it sees any result of the revocation.
-    fn force_end(&self, context: &CallContext, reason: Reason) {
+    /// Ends a call without the threads that hold the state machine's lock or copy its memory, which may be preempted.
+    /// Returns whether the memory is released. `request_end` must precede this, so that the state machine ends the call
+    /// before it sees any result of the revocation.
+    fn force_end(&self, context: &CallContext, reason: Reason) -> bool {
         let resources = &self.shared.resources;
         if context.outcome.get().is_none() {
             resources
                 .set_outcome(context, context.create_fallback_outcome(reason, resources.owners.load_full()));
         }
-        context.memory.access.revoke();
+        context.memory.access.interrupt()
     }
 
     pub(crate) fn cancel_calls_and_close(&self) {
@@ -208,7 +217,9 @@ impl Driver {
         loop {
             let (expired_at, context) = deadlines.wait_for_expiry().await;
             if expired_at != context.deadline {
-                self.force_end(&context, Reason::Deadline);
+                if !self.force_end(&context, Reason::Deadline) {
+                    deadlines.insert(Instant::now() + INTERRUPT_INTERVAL, context);
+                }
                 continue;
             }
             // The state machine takes longer for a call than the fallback, and a burst's times would add up.

@@ -1,7 +1,7 @@
 //! Carries out the state machine's actions outside its lock.
 
 use std::sync::{Arc, Condvar, Once};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use kvfence_core::ring::{MemberState, Ring};
@@ -16,6 +16,7 @@ use super::commands::CommandQueue;
 use super::connection::ConnectionTask;
 use super::copy_queue::CopyQueue;
 use super::deadlines::Deadlines;
+use super::driver::END_TIMEOUT;
 use super::events::{EventSink, Followup};
 use super::progress_file::ProgressFile;
 use crate::admin::request_ring;
@@ -153,8 +154,11 @@ impl Resources {
         }
     }
 
-    pub(super) fn revoke_access(&self, context: &CallContext) {
-        context.memory.access.revoke();
+    fn revoke_access(&self, context: &Arc<CallContext>) {
+        if !context.memory.access.revoke() {
+            // A copy is running, and its thread may be preempted.
+            self.deadlines.insert(Instant::now() + END_TIMEOUT, context.clone());
+        }
         context.stored_copies.close();
         self.deadlines.remove(context);
     }

@@ -1,16 +1,15 @@
 //! Writes a connection's frames and uploads. Frames go out between the chunks of an upload.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::message::{Request, ReservationId};
 use kvfence_host_cache::HostCache;
-use kvfence_net::copy::hash_bytes;
 use kvfence_net::{NetError, Sender};
 use tokio::sync::Notify;
 
@@ -19,8 +18,11 @@ use crate::sync::Mutex;
 
 /// The payload of one data frame. It is still in the CPU's cache from hashing when the kernel copies it.
 const CHUNK_BYTES: usize = 256 << 10;
-/// Completes a data frame whose call ended. The put is then aborted, so these bytes are never readable.
-static PADDING: [u8; 16 << 10] = [0; 16 << 10];
+
+thread_local! {
+    /// The buffer of the thread's last upload. The next one finds it in the CPU's cache.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -88,8 +90,8 @@ impl Outbox {
         self.frames.lock().drain(..).for_each(|(request_id, request)| sender.queue(request_id, &request, 0));
     }
 
-    /// Returns the block's checksum, or `None` if the call ended before it was hashed. Memory is revoked only
-    /// after the call's end, so a block that the state machine commits has no padding.
+    /// Returns the block's checksum, or `None` if the call ended before it was read. The socket gets a copy of each
+    /// chunk, because the call could not end while the kernel reads its memory.
     async fn send_block(
         &self,
         sender: &mut Sender,
@@ -102,23 +104,21 @@ impl Outbox {
             (context.get_block_range(index), BlockHasher::new(&context.keys.keys()[index]));
         let (namespace, key) = (context.keys.identity().namespace(), &context.keys.keys()[index]);
         let mut copy = cache.and_then(|cache| cache.begin_store(namespace, key));
+        let mut buffer = SPARE_BUFFER.take();
+        buffer.resize(buffer.len().max(range.len().min(CHUNK_BYTES)), 0);
         for start in range.clone().step_by(CHUNK_BYTES) {
-            let chunk = start..range.end.min(start + CHUNK_BYTES);
-            let hash = |pieces: &[&[u8]]| {
-                pieces.iter().for_each(|piece| match &mut copy {
-                    Some(copy) => copy.write_and_hash(piece, &mut hasher),
-                    None => hash_bytes(piece, &mut hasher),
-                })
-            };
-            if context.memory.read(chunk.clone(), hash).is_none() {
+            let chunk = &mut buffer[..CHUNK_BYTES.min(range.end - start)];
+            if !context.memory.read(start, chunk, &mut hasher) {
                 return Ok(None);
             }
+            copy.iter_mut().for_each(|copy| copy.write(chunk));
             self.queue_frames(sender);
             sender.queue(0, &Request::Data { reservation }, chunk.len());
-            let is_corked = !ends_batch || chunk.end < range.end;
+            let is_corked = !ends_batch || start + chunk.len() < range.end;
             self.unacknowledged_bytes.store(u64::MAX, Ordering::Relaxed);
-            send_chunk(sender, context, chunk, is_corked, has_progress).await?;
+            send_chunk(sender, chunk, is_corked, has_progress).await?;
         }
+        SPARE_BUFFER.set(buffer);
         copy.into_iter().for_each(|copy| context.stored_copies.insert(index, copy));
         Ok(Some(hasher.finish()))
     }
@@ -126,25 +126,13 @@ impl Outbox {
 
 async fn send_chunk(
     sender: &mut Sender,
-    context: &CallContext,
-    mut chunk: Range<usize>,
+    mut chunk: &[u8],
     is_corked: bool,
     has_progress: &AtomicBool,
 ) -> Result<(), NetError> {
     while !chunk.is_empty() {
-        let sent = poll_fn(|task_context| {
-            let sent = context.memory.read(chunk.clone(), |pieces| {
-                sender.poll_send_payload(task_context, pieces.iter().copied(), is_corked)
-            });
-            sent.unwrap_or_else(|| {
-                sender.poll_send_payload(
-                    task_context,
-                    [&PADDING[..chunk.len().min(PADDING.len())]].into_iter(),
-                    is_corked,
-                )
-            })
-        });
-        chunk.start += sent.await?;
+        let sent = poll_fn(|context| sender.poll_send_payload(context, [chunk].into_iter(), is_corked));
+        chunk = &chunk[sent.await?..];
         has_progress.store(true, Ordering::Relaxed);
     }
     Ok(())

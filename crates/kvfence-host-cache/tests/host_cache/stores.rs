@@ -24,10 +24,8 @@ fn open_cache_that_keeps_stores() -> (TempDir, Arc<HostCache>) {
 }
 
 fn upload_block(cache: &HostCache, block: &Block) -> StoredCopy {
-    let (mut copy, mut hasher) =
-        (cache.begin_store(&block.namespace, &block.key).unwrap(), BlockHasher::new(&block.key));
-    block.generate_bytes().chunks(100_000).for_each(|piece| copy.write_and_hash(piece, &mut hasher));
-    assert_eq!(hasher.finish(), Checksum::compute(&block.key, &block.generate_bytes()));
+    let mut copy = cache.begin_store(&block.namespace, &block.key).unwrap();
+    block.generate_bytes().chunks(100_000).for_each(|piece| copy.write(piece));
     copy
 }
 

@@ -77,8 +77,11 @@ fn insert_block(cache: &HostCache, context: &CallContext, index: usize) -> Commi
 /// Returns whether each part of `BATCH_BYTES` has been written, for one call after the other.
 fn list_written_parts(contexts: &[Arc<CallContext>]) -> Vec<bool> {
     let ends = (BATCH_BYTES..=BLOCK_COUNT * BLOCK_BYTES).step_by(BATCH_BYTES);
-    let is_written =
-        |context: &CallContext, end| context.memory.read(end - 1..end, |pieces| pieces == [[1]]).unwrap();
+    let is_written = |context: &CallContext, end| {
+        let mut byte = [0];
+        assert!(context.memory.read(end - 1, &mut byte, &mut BlockHasher::new(&context.keys.keys()[0])));
+        byte == [1]
+    };
     contexts.iter().flat_map(|context| ends.clone().map(|end| is_written(context, end))).collect()
 }
 

@@ -106,11 +106,28 @@ fn calls_end_in_time_and_are_counted_while_a_reader_holds_the_metrics() {
     assert_eq!(series.get(name), Some(&1), "{series:?}");
 }
 
+#[cfg(target_arch = "x86_64")]
 #[test]
-fn running_copy_delays_only_its_own_call() {
+fn stopped_copy_delays_no_call() {
+    kvfence_net::revocable::enable_interruptions();
+    let fixture = Fixture::new();
+    let (context, end) = fixture.start_call(Operation::Store, TIMEOUT);
+    let copy = context.memory.access.acquire().unwrap();
+    assert!(end.recv_timeout(LONG_TIMEOUT).unwrap() < context.deadline + TOLERANCE);
+    assert!(copy.permit.is_revoked());
+
+    // The state machine ends this call long before its deadline.
+    let (context, end) = fixture.start_call(Operation::Restore, 2 * LONG_TIMEOUT);
+    let _copy = context.memory.access.acquire().unwrap();
+    fixture.driver.post(|state, now| state.handle_close(now));
+    end.recv_timeout(LONG_TIMEOUT).unwrap();
+}
+
+#[test]
+fn uninterruptible_copy_delays_only_its_own_call() {
     let fixture = Fixture::new();
     let (context, end) = fixture.start_call(Operation::Restore, TIMEOUT);
-    let copy = context.memory.access.acquire().unwrap();
+    let copy = context.memory.access.acquire_uninterruptible().unwrap();
     fixture.assert_call_meets_deadline(Operation::Restore);
     assert!(context.get_outcome().is_none() && end.try_recv().is_err());
     drop(copy);
@@ -123,7 +140,7 @@ fn cancellation_of_all_calls_waits_for_the_copy_of_a_running_or_ended_call() {
     for has_ended in [false, true] {
         let fixture = Fixture::new();
         let (context, _) = fixture.start_call(Operation::Restore, LONG_TIMEOUT);
-        let copy = context.memory.access.acquire().unwrap();
+        let copy = context.memory.access.acquire_uninterruptible().unwrap();
         if has_ended {
             fixture.driver.force_end(&context, Reason::Deadline);
         }
@@ -151,7 +168,7 @@ fn cancellation_of_all_calls_waits_for_a_call_whose_submitter_is_preempted() {
         lookup_mode: Default::default(),
     };
     let context = Arc::new(CallContext::new(&request, CallerMemory::create_empty(), Instant::now()));
-    let copy = context.memory.access.acquire().unwrap();
+    let copy = context.memory.access.acquire_uninterruptible().unwrap();
     // The part of `Driver::start_call` before it inserts the deadline.
     fixture.driver.submit_input(Input::StartCall(context.clone(), request));
     std::thread::scope(|scope| {
