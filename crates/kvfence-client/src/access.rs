@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use kvfence_net::revocable::{CopyPermit, Interruption, REVOKED, interrupt_copies};
 use rustix::thread::futex;
 
+use crate::io::EventTime;
 use crate::sync::Mutex;
 
 /// The remaining guards no longer access the memory.
@@ -26,6 +27,7 @@ fn is_released(state: u32) -> bool {
 pub(crate) struct AccessControl {
     /// The flags and the number of guards.
     state: AtomicU32,
+    pub(crate) release_time: EventTime,
     listeners: Mutex<Vec<Box<dyn FnOnce() + Send>>>,
     /// Dropped with the last guard.
     interruptions: Mutex<Vec<Interruption>>,
@@ -112,6 +114,7 @@ impl AccessControl {
     /// revokes repeats this, because the one that caused the release may be preempted.
     fn report_release(&self, state: u32) -> bool {
         if is_released(state) {
+            self.release_time.record();
             if state & HAS_WAITER != 0 {
                 _ = futex::wake(&self.state, futex::Flags::PRIVATE, i32::MAX as u32);
                 self.state.fetch_and(!HAS_WAITER, Ordering::AcqRel);

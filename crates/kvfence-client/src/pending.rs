@@ -45,12 +45,16 @@ impl Call {
     /// Like [`Self::wait_timeout`], but takes no time for each block.
     #[doc(hidden)]
     pub fn wait_lazy(&self, timeout: Duration) -> Option<Arc<LazyOutcome>> {
-        let remaining = self.context.deadline.saturating_duration_since(Instant::now());
+        let waiting_since = Instant::now();
+        let remaining = self.context.deadline.saturating_duration_since(waiting_since);
         let outcome = self.context.wait_for_outcome(timeout.min(remaining));
         // Ending the call on this thread means that only one thread has to be scheduled in time.
         let end_call =
             || (timeout >= remaining).then(|| self.driver.end_call(&self.context, Reason::Deadline));
-        outcome.or_else(end_call).cloned()
+        outcome
+            .or_else(end_call)
+            .inspect(|_| self.context.report_delivery(waiting_since, self.driver.get_runtime()))
+            .cloned()
     }
 
     /// Runs `callback` when the call ends, on a thread where it delays no call, or at once if the call has ended.
@@ -60,9 +64,11 @@ impl Call {
         }
         // The callback keeps its thread pool alive even if the client is dropped first.
         let runtime = self.driver.get_runtime().clone();
+        let (context, waiting_since) = (self.context.clone(), Instant::now());
         self.on_release(move || {
             runtime.callbacks.clone().submit(move || {
-                let _runtime = runtime;
+                context.report_delivery(waiting_since, &runtime);
+                drop(context);
                 callback();
             });
         });
@@ -118,8 +124,9 @@ impl<B: Send + 'static> IntoFuture for Pending<B> {
 
     fn into_future(self) -> Self::IntoFuture {
         Box::pin(async move {
-            let ended = self.call().wait_async();
+            let (ended, waiting_since) = (self.call().wait_async(), Instant::now());
             ended.await;
+            self.call().context.report_delivery(waiting_since, self.call().driver.get_runtime());
             self.finish()
         })
     }

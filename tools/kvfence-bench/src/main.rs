@@ -1,9 +1,12 @@
 //! The `kvfence-bench` command.
 
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use clap::{Parser, Subcommand};
 use kvfence_bench::{capacity, compare, faults, links, micro, replay, scale, shard};
+use tracing_subscriber::filter::{FilterExt, dynamic_filter_fn, filter_fn};
+use tracing_subscriber::prelude::*;
 
 /// Load generation, peer comparison, cache simulation and fault injection for kvfence.
 #[derive(Parser)]
@@ -60,7 +63,18 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     }
 }
 
+/// Prints the times that the client has measured for the process's first late calls. An overload can have thousands.
+fn print_late_calls() {
+    const MAX_PRINTED_COUNT: usize = 20;
+    let call_count = AtomicUsize::new(0);
+    let target = filter_fn(|metadata| metadata.target() == "kvfence_client::late_call");
+    let limit = dynamic_filter_fn(move |_, _| call_count.fetch_add(1, Ordering::Relaxed) < MAX_PRINTED_COUNT);
+    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);
+    tracing_subscriber::registry().with(layer.with_filter(target.and(limit))).init();
+}
+
 fn main() -> ExitCode {
+    print_late_calls();
     run_command(Arguments::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

@@ -10,9 +10,11 @@ use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_host_cache::CacheKey;
 
+use super::end_times::{EndTimes, Lateness};
 use super::stored_copies::StoredCopies;
 use crate::memory::CallerMemory;
 use crate::outcome::{Operation, Reason, Status};
+use crate::runtime::Runtime;
 use crate::state::{BlockResults, CallId, CallRequest, LazyOutcome, Owners};
 
 pub(crate) struct CallContext {
@@ -29,6 +31,7 @@ pub(crate) struct CallContext {
     pub(super) id: OnceLock<CallId>,
     /// Set before the access to `memory` is revoked.
     pub(super) outcome: OnceLock<Arc<LazyOutcome>>,
+    pub(super) end_times: EndTimes,
 }
 
 impl CallContext {
@@ -44,6 +47,7 @@ impl CallContext {
             deadline: started_at + request.timeout,
             id: OnceLock::new(),
             outcome: OnceLock::new(),
+            end_times: EndTimes::default(),
         }
     }
 
@@ -56,6 +60,21 @@ impl CallContext {
     pub(crate) fn wait_for_outcome(&self, timeout: Duration) -> Option<&Arc<LazyOutcome>> {
         self.memory.access.wait_for_release(timeout);
         self.get_outcome()
+    }
+
+    /// See [`EndTimes::take_lateness`]. The call must have ended.
+    pub(super) fn take_lateness(&self, waiting_since: Instant) -> Option<Lateness> {
+        self.end_times.take_lateness(self.deadline, &self.memory.access.release_time, waiting_since)
+    }
+
+    /// Logs the ended call if it is late for a caller that has waited for it since `waiting_since`.
+    pub(crate) fn report_delivery(&self, waiting_since: Instant, runtime: &Runtime) {
+        if let Some(Lateness { outcome, release, delivery }) = self.take_lateness(waiting_since) {
+            let (operation, block_count) = (self.operation, self.keys.len());
+            runtime.logger.log(move || {
+                tracing::info!(target: "kvfence_client::late_call", %operation, block_count, ?outcome, ?release, ?delivery, "a call was late; the times follow its deadline");
+            });
+        }
     }
 
     /// Returns an outcome that is correct whatever the state machine does until it ends the call. The settled blocks keep

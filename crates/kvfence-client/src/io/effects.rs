@@ -146,6 +146,7 @@ impl Resources {
     /// Records `outcome`, unless the call already has one.
     pub(super) fn set_outcome(&self, context: &CallContext, outcome: LazyOutcome) {
         if context.outcome.set(Arc::new(outcome)).is_ok() {
+            context.end_times.outcome_time.record();
             self.metrics.count_call(
                 context.outcome.wait(),
                 context.started_at.elapsed(),

@@ -13,6 +13,7 @@ mod deadlines;
 mod dispatcher;
 mod driver;
 mod effects;
+mod end_times;
 mod events;
 mod progress_file;
 mod receive;
@@ -21,6 +22,7 @@ mod stored_copies;
 
 pub(crate) use call_context::CallContext;
 pub(crate) use driver::Driver;
+pub(crate) use end_times::EventTime;
 
 /// For a caller's thread, whose own generator is inherited by a forked child, and destroyed before the exit handlers run.
 fn generate_random_id() -> u64 {

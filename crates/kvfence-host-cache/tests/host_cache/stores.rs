@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::message::CommitId;
 use kvfence_host_cache::{Admission, HostCache, StoredCopy};
 use kvfence_net::clock::read_clock;

@@ -4,6 +4,7 @@ use std::net::TcpListener;
 use std::sync::mpsc;
 
 use super::*;
+use crate::io::end_times::Lateness;
 use crate::io::events::create_event;
 use crate::outcome::Status;
 use crate::state::LazyOutcome;
@@ -133,6 +134,25 @@ fn uninterruptible_copy_delays_only_its_own_call() {
     drop(copy);
     end.recv_timeout(LONG_TIMEOUT).unwrap();
     assert!(context.get_outcome().is_some() && context.memory.access.acquire().is_none());
+}
+
+#[test]
+fn late_call_names_the_step_that_delayed_it() {
+    let fixture = Fixture::new();
+    let calls = [(); 3].map(|()| fixture.start_call(Operation::Restore, TIMEOUT));
+    let [(copied, _), (awaited, _), (polled, _)] = &calls;
+    let copy = copied.memory.access.acquire_uninterruptible().unwrap();
+    std::thread::sleep(3 * TIMEOUT);
+    drop(copy);
+    calls.iter().for_each(|(_, end)| _ = end.recv_timeout(LONG_TIMEOUT).unwrap());
+    let find_late_steps = |context: &CallContext, waiting_since| {
+        let Lateness { outcome, release, delivery } = context.take_lateness(waiting_since)?;
+        Some([outcome, release, delivery].map(|time| time > TOLERANCE))
+    };
+    assert_eq!(find_late_steps(copied, Instant::now()), Some([false, true, true]));
+    assert_eq!(find_late_steps(copied, Instant::now()), None);
+    assert_eq!(find_late_steps(awaited, awaited.started_at), Some([false, false, true]));
+    assert_eq!(find_late_steps(polled, Instant::now()), None);
 }
 
 #[test]
