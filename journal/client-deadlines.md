@@ -33,3 +33,5 @@ None of these was timed.
 A call cannot end while a thread is inside a copy to or from its memory, so a preemption of that thread delays that one call.
 So does a preemption inside one of the short locks on the input queue, the deadline table and the metrics, or of the caller's own
 thread. The run with 4,000 clients was not repeated for this entry.
+
+Copies can [now be interrupted](bugs/preempted-copy.md), and [fewer locks](bugs/late-calls.md#five-ways-to-wait-for-another-thread) remain.

@@ -20,4 +20,6 @@
   Omitting the handler in Python would bring the hang back for servers that fork in C.
 - **Test.** `test_fork_during_a_name_lookup_does_not_delay_calls` blocks a real lookup on a named pipe. Without the fix, no call returned for 1.007 s.
 - **Open.** `subprocess` with `user`, `group` or `extra_groups` calls `fork` without the hooks, and still waits with the GIL. It is the test's expected failure.
+  The handler cannot tell that fork from a server's, whose child resolves names. Reading Python's current frame can allocate, while other handlers hold the allocator's locks.
+  An audit hook for `subprocess.Popen` would slow every audited operation of the process. A shorter wait would bring the hang back for a slow lookup. None of these was built.
 - **Cost.** The locks of hooks that were registered after kvfence's import, such as that of `logging`, are still held during the wait.

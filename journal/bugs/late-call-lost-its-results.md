@@ -7,4 +7,4 @@
   A settled block never changes, so a snapshot is correct at any time. An unsettled block of a store is still `unknown`, because its commit may be sent meanwhile.
 - **Options.** Counting the 20 ms from the request instead of the deadline would only make the loss rarer, and the call later. A lock around the results would let a preempted thread delay the caller.
 - **Tests.** `fallback_outcome_keeps_the_settled_blocks_and_names_each_node`, `fallback_outcome_of_a_call_that_never_started_names_the_owners_if_there_is_a_ring`.
-- **Cost.** The dependency `boxcar`, for the list of members. A [burst of long calls](burst-of-calls-ends-late.md) ends about twice as late.
+- **Cost.** The dependency `boxcar`, for the list of members. A [burst of long calls](burst-of-calls-ends-late.md) ended about twice as late, until the outcome became lazy.

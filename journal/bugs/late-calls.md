@@ -20,6 +20,20 @@ The test is `test_lookup_of_many_long_shards_meets_its_deadline`. The cost is a 
 **A busy lock.** An independent tester (a model) then saw `test_longest_chain_meets_a_short_deadline` fail now and then. A caller that found the state machine's lock busy waited for 20 ms, and only then built its fallback outcome,
 which takes as long again. The two now overlap. On busy cores, 6 of 100 such calls had been late, and none was afterwards. A second run on two shared cores had 19 and 1. The cost is an unused outcome if the state machine ends the call first.
 
-**Open.** A call must not return while the client can still write to its buffer, so an I/O thread that is preempted or takes a slow page fault inside a copy delays it.
-`restore_meets_its_deadline_while_another_thread_is_stopped_in_a_copy` stops that thread with a page protection, and is expected to fail. It would pass if only
-the calling thread wrote to the buffer. That was not tried: it needs a further copy, and an awaited call has no such thread.
+**A preempted copy** delayed its call too. That has [its own entry](preempted-copy.md).
+
+## Five ways to wait for another thread
+
+A review by a model listed them.
+
+| The caller waited for | Now |
+|---|---|
+| A copy | It [interrupts](preempted-copy.md) the copy. |
+| Other calls' decisions and all due timers, which it ran after ending its own call | `State::end_call` leaves those to the next event. A call's *start* still runs the due timers. |
+| Mutexes | The access count is atomic, the metrics are only tried, the ring's owners are an `ArcSwap`, and the deadline table is skipped after the deadline. The input queue, the list of listeners and, at a call's start, the deadline table still have one. Each is held for an insertion or a removal. |
+| The callback thread, for Python's completion queue | The thread that releases the memory writes the eventfd. Rust's `on_done` callbacks still run one after another. |
+| The GIL | Unchanged: a Python call cannot return without it. |
+
+The first test of a mutex is `calls_end_in_time_and_are_counted_while_a_reader_holds_the_metrics`.
+
+Six late calls of the release check had no known cause. The client now logs when each late call got its outcome, was released and was delivered (`late_call_names_the_step_that_delayed_it`).
