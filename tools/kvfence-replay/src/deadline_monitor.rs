@@ -6,14 +6,18 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use kvfence_standin::Request;
 use parking_lot::Mutex;
 
 use crate::stalls::{AWAITED_THREAD_NAMES, SAMPLE_INTERVAL, Stall, StallSampler};
 
 /// A call that returns later than this after its deadline is a violation.
 const DEADLINE_TOLERANCE: Duration = Duration::from_millis(50);
-/// The interval of the samples while no deadline is near. They read no thread's clock, which would disturb the run.
-const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+/// The samples read the threads' clocks, which disturbs the run, only from this time before a deadline.
+const SAMPLING_LEAD: Duration = Duration::from_millis(50);
+/// The bounds of the interval while no deadline is near. Each wakeup costs about as much CPU time as a request to a node.
+const MIN_IDLE_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_IDLE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct State {
@@ -51,26 +55,36 @@ impl DeadlineMonitor {
         (output, is_late)
     }
 
-    /// Discards the earlier late calls, and starts a thread that samples the process's stalls.
-    pub(crate) fn start_sampling(self: &Arc<Self>) -> Sampling {
+    /// Discards the earlier late calls, and starts a thread that samples the process's stalls during `requests`.
+    pub(crate) fn start_sampling(self: &Arc<Self>, requests: &[Request]) -> Sampling {
+        let min_timeout = requests.iter().map(|request| request.deadline).min().unwrap_or(Duration::MAX);
         let (mut state, monitor) = (self.0.lock(), self.clone());
-        let thread = thread::spawn(move || monitor.collect_stalls());
+        let thread = thread::spawn(move || monitor.collect_stalls(min_timeout));
         *state = State { sampling_thread: Some(thread.thread().id()), ..State::default() };
         Sampling { monitor: self.clone(), thread: Some(thread) }
     }
 
-    fn collect_stalls(&self) -> Vec<Stall> {
+    fn collect_stalls(&self, min_timeout: Duration) -> Vec<Stall> {
         let (mut sampler, mut stalls, mut was_near) = (StallSampler::default(), Vec::new(), false);
         loop {
-            let (state, horizon) = (self.0.lock(), Instant::now() + 2 * IDLE_SAMPLE_INTERVAL);
-            let is_near = state.running_calls.first().is_some_and(|&(deadline, _)| deadline <= horizon);
+            let (state, now) = (self.0.lock(), Instant::now());
+            let remaining_time = state
+                .running_calls
+                .first()
+                .map_or(Duration::MAX, |(deadline, _)| deadline.duration_since(now));
+            let is_near = remaining_time <= SAMPLING_LEAD;
             let is_last_sample = state.sampling_thread != Some(thread::current().id());
             drop(state);
             if is_near && !was_near {
                 sampler.scan_threads(AWAITED_THREAD_NAMES);
             }
             // A stall may have ended with the last late call, after the previous sample.
-            let interval = if is_near || was_near { SAMPLE_INTERVAL } else { IDLE_SAMPLE_INTERVAL };
+            let interval = match is_near || was_near {
+                true => SAMPLE_INTERVAL,
+                false if is_last_sample => Duration::ZERO,
+                // A call that starts during the sleep has at least `min_timeout`.
+                false => compute_idle_interval(remaining_time.min(min_timeout)),
+            };
             stalls.extend(sampler.take_sample(interval));
             if is_last_sample {
                 return stalls;
@@ -103,6 +117,11 @@ impl Drop for Sampling {
     }
 }
 
+/// Returns the interval of a sample that ends before a deadline in `remaining_time`, unless that is very close.
+fn compute_idle_interval(remaining_time: Duration) -> Duration {
+    remaining_time.saturating_sub(SAMPLING_LEAD).clamp(MIN_IDLE_INTERVAL, MAX_IDLE_INTERVAL)
+}
+
 fn is_explained_by(overrun: &Range<Instant>, stalls: &[Stall]) -> bool {
     let clip = |stall: &Stall| {
         stall.delay.min(stall.end.min(overrun.end).saturating_duration_since(stall.start.max(overrun.start)))
@@ -113,6 +132,12 @@ fn is_explained_by(overrun: &Range<Instant>, stalls: &[Stall]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn idle_sample_ends_before_the_next_deadline() {
+        let intervals = [51, 100, 400, 30_000].map(Duration::from_millis).map(compute_idle_interval);
+        assert_eq!(intervals, [25, 50, 350, 500].map(Duration::from_millis));
+    }
 
     #[test]
     fn only_the_part_of_a_stall_after_the_deadline_explains_a_late_call() {

@@ -2,7 +2,8 @@
 //!
 //! Three kinds of threads keep the load generator out of the measured latency. The calling thread
 //! sleeps until each arrival. A few runtime threads derive keys and wait for calls. Blocking
-//! threads generate, compare and erase blocks. The clients' I/O threads do none of this.
+//! threads generate, compare and erase blocks, unless that is less work than waking one.
+//! The clients' I/O threads do none of this.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -209,7 +210,7 @@ impl Replay {
         self.prepare_clients(&schedule.requests)?;
         let warmup_end = duration.mul_f64(warmup_fraction);
         self.reset_statistics(Statistics { interval, warmup_end, end: duration, ..Statistics::default() });
-        let sampling = self.executor.deadline_monitor.start_sampling();
+        let sampling = self.executor.deadline_monitor.start_sampling(&schedule.requests);
         request_prompt_wakeups();
 
         let mut tasks = JoinSet::new();
@@ -257,7 +258,7 @@ impl Replay {
         self.prepare_clients(requests)?;
         self.reset_statistics(Statistics::default());
         let mut tasks = JoinSet::new();
-        let sampling = self.executor.deadline_monitor.start_sampling();
+        let sampling = self.executor.deadline_monitor.start_sampling(requests);
         let (start, start_cpu) = (Instant::now(), self.read_cpu()?);
         for request in requests.iter().cycle().take_while(|_| start.elapsed() < duration) {
             let mut prepared = self.prepare_request(request);

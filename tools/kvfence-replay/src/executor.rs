@@ -18,6 +18,8 @@ use crate::statistics::{RequestRecord, Statistics};
 
 /// The most bytes that one blocking task generates or compares.
 const TASK_BYTES: usize = 16 << 20;
+/// Generating up to this much takes less time than waking a blocking thread and being woken by it.
+const MAX_INLINE_BYTES: usize = 1 << 20;
 
 /// The state that all running requests share.
 pub(crate) struct Executor {
@@ -155,7 +157,10 @@ impl Executor {
             .call_cache(&self.deadline_monitor, Operation::Store, keys, store_buffers, cancel_at, record)
             .await;
         (record.store_duration, record.store_blocks) = (Some(duration), result.blocks);
-        join_task(self.spawn_work(move || drop(result.buffers))).await;
+        match self.pool.verification() {
+            Verification::Sampled => self.run_work(|| drop(result.buffers)),
+            Verification::Full => join_task(self.spawn_work(move || drop(result.buffers))).await,
+        }
     }
 
     /// Runs `jobs`, on blocking threads unless they are short. Returns the number of wrong hits and the generated buffers.
@@ -164,7 +169,8 @@ impl Executor {
         // Sampling a prefix takes less time than waking another thread.
         let is_sampled = self.pool.verification() == Verification::Sampled;
         let sampled_blocks = jobs.iter().take_while(|job| is_sampled && !job.is_stored).count();
-        if sampled_blocks == jobs.len() && jobs.len() <= task_blocks {
+        let unsampled_bytes = (jobs.len() - sampled_blocks) * self.pool.block_bytes();
+        if unsampled_bytes <= MAX_INLINE_BYTES && jobs.len() <= task_blocks {
             return self.run_work(|| process_blocks(jobs));
         }
         let (mut jobs, mut tasks) = (jobs.into_iter(), Vec::new());
