@@ -18,6 +18,7 @@ use super::commands::{Command, CommandQueue};
 use super::events::EventSink;
 use super::receive::{BlockReceiver, SharedTargets};
 use super::send::Outbox;
+use super::ticks::compute_tick_time;
 use crate::outcome::Reason;
 use crate::state::{ConnectionId, TICK, compute_retry_delay};
 
@@ -178,9 +179,11 @@ impl<S: EventSink> ConnectionTask<S> {
     }
 
     async fn report_ticks(&self) -> Infallible {
+        let mut ticked_at = None;
         loop {
             self.watch_requested.notified().await;
-            tokio::time::sleep(TICK).await;
+            tokio::time::sleep_until(compute_tick_time(ticked_at, Instant::now()).into()).await;
+            ticked_at = Some(Instant::now());
             let is_draining = self
                 .send_queue
                 .get()

@@ -19,6 +19,7 @@ mod progress_file;
 mod receive;
 mod send;
 mod stored_copies;
+mod ticks;
 
 pub(crate) use call_context::CallContext;
 pub(crate) use driver::Driver;

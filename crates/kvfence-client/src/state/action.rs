@@ -149,7 +149,7 @@ pub enum Action {
     Connect { connection: ConnectionId, address: Arc<str>, thread_index: usize },
     /// Closes the connection. Answered by `handle_closed`, once it can no longer touch any caller's memory.
     Close { connection: ConnectionId },
-    /// Answered by `handle_tick` after [`TICK`], from the connection's thread.
+    /// Answered by `handle_tick` after about [`TICK`], from the connection's thread.
     Watch { connection: ConnectionId },
     /// Sends a frame. A reply goes to `handle_response`.
     Send { connection: ConnectionId, request_id: u64, request: Request },

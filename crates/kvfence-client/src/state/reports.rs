@@ -13,9 +13,12 @@ use super::action::{CallRequest, ReportSettings};
 use crate::outcome::Operation;
 use crate::state::LazyOutcome;
 
-/// The least time between two rounds of reports.
-const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// The same while nodes shed requests. A report costs a node about as much as a get.
+/// The bounds of the time between two rounds of reports. A report costs a node about as much as a get.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// Within them, it is the time since the first round divided by this, because a client's exit loses its last interval.
+const REPORT_INTERVAL_DIVISOR: u32 = 16;
+/// The interval while nodes shed requests.
 const OVERLOAD_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The most reports that wait. One more sends them early, or drops them if no node is usable.
 const MAX_REPORT_COUNT: usize = 64;
@@ -46,6 +49,7 @@ struct Entry {
 #[derive(Default)]
 pub(super) struct Reports {
     entries: Vec<Entry>,
+    first_report_at: Option<Timestamp>,
     next_report_at: Timestamp,
     /// The identities that were described since `described_since`.
     described_ids: BTreeSet<IdentityId>,
@@ -125,7 +129,9 @@ impl Reports {
         settings: Option<&ReportSettings>,
         now: Timestamp,
     ) -> Vec<Report> {
-        self.next_report_at = now + if is_overloaded { OVERLOAD_REPORT_INTERVAL } else { REPORT_INTERVAL };
+        let elapsed = now.duration_since(*self.first_report_at.get_or_insert(now));
+        let interval = (elapsed / REPORT_INTERVAL_DIVISOR).clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL);
+        self.next_report_at = now + if is_overloaded { OVERLOAD_REPORT_INTERVAL } else { interval };
         if now >= self.described_since + DESCRIPTION_INTERVAL {
             self.described_ids.clear();
             self.described_since = now;
@@ -146,5 +152,21 @@ impl Reports {
             }
         }
         reports
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interval_grows_with_the_time_since_the_first_round() {
+        let mut reports = Reports::default();
+        let intervals = [0, 1, 8, 16, 3600].map(|seconds| {
+            let now = Timestamp::from_origin(Duration::from_secs(100 + seconds));
+            reports.take_reports(false, None, now);
+            reports.next_report_at.duration_since(now).as_millis()
+        });
+        assert_eq!(intervals, [100, 100, 500, 1000, 1000]);
     }
 }
