@@ -9,6 +9,7 @@
 pub mod checkpoint;
 mod cipher;
 mod device;
+mod file_order;
 mod host;
 mod memory;
 mod reader;

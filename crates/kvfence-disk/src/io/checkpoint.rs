@@ -14,6 +14,7 @@
 //! further one has a namespace and some of its records. The last one is empty. So a changed, reordered or truncated checkpoint is rejected as a whole.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use kvfence_core::identity::Namespace;
 use kvfence_core::membership::RestartKey;
@@ -22,6 +23,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::cipher::{Cipher, fill_random};
+use super::device::Device;
+use super::file_order::restore_file_order;
 use super::memory::SecretMemory;
 use crate::block::AgeOrigin;
 use crate::layout::{KEY_BYTES, TAG_BYTES};
@@ -215,6 +218,14 @@ impl ImportedIndex {
     /// Whether the drives were matched by their files' ids, and not by their order.
     pub fn has_file_ids(&self) -> bool {
         self.has_file_ids
+    }
+
+    /// Corrects the order of the drives if they were not matched by their files' ids. It reads from `devices`, which are
+    /// those of the state's configuration, and waits for at most one read that stalls.
+    pub fn restore_file_order(&mut self, devices: &[Arc<dyn Device>]) {
+        if !self.has_file_ids {
+            restore_file_order(&mut self.state, devices);
+        }
     }
 
     /// The context that the exporter passed.

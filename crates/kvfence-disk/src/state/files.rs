@@ -81,6 +81,20 @@ impl DiskState {
         true
     }
 
+    /// Exchanges the records of two drives with the same layout, directly after an import. It visits each entry.
+    pub(crate) fn swap_records(&mut self, left_index: usize, right_index: usize) {
+        let [left, right] =
+            self.drives.get_disjoint_mut([left_index, right_index]).expect("the drives differ");
+        std::mem::swap(&mut left.log, &mut right.log);
+        for slot in 0..self.index.count_slots() as u32 {
+            match self.index.is_slot_live(slot).then(|| &mut self.index.get_mut(slot).drive_index) {
+                Some(index) if usize::from(*index) == left_index => *index = right_index as u8,
+                Some(index) if usize::from(*index) == right_index => *index = left_index as u8,
+                _ => {}
+            }
+        }
+    }
+
     /// Takes the file states of `other`, which has the same configuration.
     pub fn copy_file_states(&mut self, other: &Self) {
         (0..self.drives.len()).for_each(|index| self.set_file_state(index, other.get_file_state(index)));

@@ -49,12 +49,12 @@ pub(crate) struct LogSnapshot {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RecordSnapshot {
-    key: BlockKey,
+    pub(crate) key: BlockKey,
     pub(crate) info: BlockInfo,
     pub(crate) drive_index: u8,
-    offset: u64,
+    pub(crate) offset: u64,
     last_use: u32,
-    secret: RecordSecret,
+    pub(crate) secret: RecordSecret,
 }
 
 impl DiskState {
@@ -123,18 +123,25 @@ impl DiskState {
         limit: usize,
     ) -> Option<(&Namespace, impl Iterator<Item = RecordSnapshot>)> {
         let (namespace, slots) = self.list_slots(cursor, limit)?;
-        let export_record = |slot| {
-            let entry = self.index.get(slot);
-            RecordSnapshot {
-                key: entry.key,
-                info: entry.info,
-                drive_index: entry.drive_index,
-                offset: entry.offset,
-                last_use: entry.last_use,
-                secret: self.index.secrets.load(slot),
-            }
-        };
-        Some((namespace, slots.into_iter().map(export_record)))
+        Some((namespace, slots.into_iter().map(|slot| self.export_record(slot))))
+    }
+
+    /// Returns a drive's oldest record, with the size of its block.
+    pub(crate) fn export_oldest_record(&self, drive_index: usize) -> Option<(usize, RecordSnapshot)> {
+        let slot = self.drives[drive_index].log.find_oldest_record()?;
+        Some((self.index.get_partition(slot).namespace.block_bytes, self.export_record(slot)))
+    }
+
+    fn export_record(&self, slot: u32) -> RecordSnapshot {
+        let entry = self.index.get(slot);
+        RecordSnapshot {
+            key: entry.key,
+            info: entry.info,
+            drive_index: entry.drive_index,
+            offset: entry.offset,
+            last_use: entry.last_use,
+            secret: self.index.secrets.load(slot),
+        }
     }
 
     pub(crate) fn export_logs(&self) -> Vec<LogSnapshot> {

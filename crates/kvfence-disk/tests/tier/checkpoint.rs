@@ -1,13 +1,14 @@
 //! Restarts that keep the drive.
 
 use std::io::Write;
+use std::sync::Arc;
 
 use kvfence_core::membership::RestartKey;
 use kvfence_core::message::CommitId;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{AgeOrigin, BlockInfo};
 use kvfence_disk::io::checkpoint::{CheckpointError, ImportedIndex, MAX_CONTEXT_BYTES, write_checkpoint};
-use kvfence_disk::io::create_state;
+use kvfence_disk::io::{Device, create_state};
 use kvfence_disk::state::{Config, DiskState, Offer, ReadFailure};
 
 use crate::device::{Fault, Operation};
@@ -190,4 +191,25 @@ fn format_1_still_opens() {
         BlockInfo { commit_id: CommitId(FIRST_COMMIT_ID), age_origin: AgeOrigin(-998), ..block.info }
     );
     assert_eq!(bytes, *block.bytes);
+}
+
+/// The fixture sets no file states, so its checkpoint has no ids, like one of release 0.4.0.
+#[test]
+fn checkpoint_without_file_ids_finds_its_reordered_files() {
+    let config = create_config(8, 8 * BLOCK_BYTES);
+    let (key, log_bytes) = (RestartKey([1; 32].into()), config.drives[0].count_bytes());
+    let fixture = Fixture::new(Config { drives: config.drives.repeat(5), ..config });
+    let blocks = fixture.store_blocks(0..60);
+    let mut imported =
+        import_index(&export_index(&fixture, &key), &key, fixture.create_empty_state()).unwrap();
+    let fixture = fixture.restart_with(|path| {
+        for (source, target) in [("1", "0"), ("2", "1"), ("4", "2"), ("0", "4")] {
+            std::fs::rename(path.with_extension(source), path.with_extension(target)).unwrap();
+        }
+        let open_file =
+            |name| Arc::new(open_when_unlocked(&path.with_extension(name), log_bytes)) as Arc<dyn Device>;
+        imported.restore_file_order(&["", "1", "2", "3", "4"].map(open_file));
+        imported.into_state()
+    });
+    blocks.iter().for_each(|block| fixture.read_block(block).unwrap());
 }

@@ -1,4 +1,4 @@
-//! A running tier with one drive.
+//! A running tier whose first drive can have faults.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use kvfence_core::time::Timestamp;
-use kvfence_disk::io::{DiskTier, DriveFile, Host, OpenError, create_state};
+use kvfence_disk::io::{Device, DiskTier, DriveFile, Host, OpenError, create_state};
 use kvfence_disk::layout::DriveLayout;
 use kvfence_disk::state::{Config, DiskState, Offer, ReadFailure, WaiterId, WriteCause};
 use tempfile::TempDir;
@@ -64,14 +64,26 @@ impl Fixture {
             state.get_config().drives[0].count_bytes(),
         )));
         let host = Arc::new(TestHost::default());
-        let tier = DiskTier::start(state, vec![device.clone()], host.clone()).unwrap();
+        let mut devices = vec![device.clone() as Arc<dyn Device>];
+        for (index, layout) in state.get_config().drives.iter().enumerate().skip(1) {
+            devices.push(Arc::new(open_when_unlocked(
+                &path.with_extension(index.to_string()),
+                layout.count_bytes(),
+            )));
+        }
+        let tier = DiskTier::start(state, devices, host.clone()).unwrap();
         Self { tier, host, device, path, directory, waiter_count: 0.into() }
     }
 
     /// Starts another tier on the same file. A drop writes nothing, so for the file this equals a crash.
     pub fn restart(self, state: DiskState) -> Self {
+        self.restart_with(|_| state)
+    }
+
+    /// Like [`Self::restart`], with the state that `create_state` returns for the first file's path after the stop.
+    pub fn restart_with(self, create_state: impl FnOnce(&Path) -> DiskState) -> Self {
         drop((self.tier, self.device));
-        Self::start(self.directory, state)
+        Self::start(self.directory, create_state(&self.path))
     }
 
     pub fn create_empty_state(&self) -> DiskState {
@@ -142,7 +154,7 @@ impl Fixture {
 }
 
 /// An earlier tier's threads keep the file locked until they have ended.
-fn open_when_unlocked(path: &Path, log_bytes: u64) -> DriveFile {
+pub fn open_when_unlocked(path: &Path, log_bytes: u64) -> DriveFile {
     let mut result = DriveFile::open(path, log_bytes);
     wait_until("the file is unlocked", || {
         if matches!(result, Err(OpenError::InUse(_))) {

@@ -19,7 +19,7 @@ use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_disk::block::AgeOrigin;
 use kvfence_disk::io::checkpoint::{self, ImportedIndex};
-use kvfence_disk::io::{DiskTier, Host, create_state};
+use kvfence_disk::io::{Device, DiskTier, Host, create_state};
 use kvfence_disk::shared_state::SharedState;
 use kvfence_disk::state::{DriveHealth, FileState};
 use kvfence_net::clock::read_clock;
@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::config::disk::DiskFile;
+use crate::io::drives::Devices;
 use crate::state::node::NodeState;
 use crate::state::retention::{CheckpointContent, DiskLoss, Import, RetainedRecords};
 
@@ -65,12 +66,12 @@ pub fn decode_checkpoint(
     input: impl Read,
     now: Timestamp,
 ) -> anyhow::Result<CheckpointContent> {
-    decode_copy(disk, import, input, true, now)
+    decode_copy((disk, &[]), import, input, true, now)
 }
 
 /// Release 0.4.0 writes no file ids, and only beside its first drive. Anywhere else, its records would match the wrong files.
 fn decode_copy(
-    disk: &SharedState,
+    (disk, devices): (&SharedState, &[Arc<dyn Device>]),
     import: &Import,
     mut input: impl Read,
     is_beside_first_drive: bool,
@@ -83,7 +84,7 @@ fn decode_copy(
         AgeOrigin::new(release.depositor_clock.duration_since(Timestamp::ZERO), release.requested_at);
     let mut state = create_state(config, now)?;
     state.copy_file_states(&disk.lock());
-    let index = ImportedIndex::read(input, &release.key, state, reference, || {
+    let mut index = ImportedIndex::read(input, &release.key, state, reference, || {
         last_serial += 1;
         CommitId(last_serial)
     })?;
@@ -91,6 +92,7 @@ fn decode_copy(
         is_beside_first_drive || index.has_file_ids(),
         "the checkpoint has no file ids, and the order of the --disk flags has changed"
     );
+    index.restore_file_order(devices);
     let applied_purge = postcard::from_bytes(index.context())?;
     Ok(CheckpointContent { state: index.into_state(), applied_purge, last_serial })
 }
@@ -99,6 +101,7 @@ fn decode_copy(
 #[derive(Clone)]
 pub(crate) struct Checkpoints {
     files: Vec<CheckpointFile>,
+    devices: Devices,
     /// The newest first. A drive that was out of use at the last start can have an older checkpoint.
     found_copies: Vec<CheckpointCopy>,
     epoch: Result<Epoch, DiskLoss>,
@@ -116,7 +119,12 @@ pub(crate) struct CheckpointCopy {
 }
 
 impl Checkpoints {
-    pub(crate) fn new(disk_files: &[DiskFile], disk: &SharedState, found: Vec<FoundCheckpoint>) -> Self {
+    pub(crate) fn new(
+        disk_files: &[DiskFile],
+        disk: &SharedState,
+        devices: Devices,
+        found: Vec<FoundCheckpoint>,
+    ) -> Self {
         let is_damaged = found.iter().any(|result| matches!(result, Err(DiskLoss::BadCheckpoint)));
         let mut found_copies = Vec::from_iter(found.into_iter().flatten());
         found_copies.sort_by_key(|copy| Reverse(copy.modified_at));
@@ -128,7 +136,7 @@ impl Checkpoints {
             _ => Err(DiskLoss::NoCheckpoint),
         };
         let files = disk_files.iter().map(|file| CheckpointFile::new(&file.path)).collect();
-        Self { files, found_copies, epoch }
+        Self { files, devices, found_copies, epoch }
     }
 
     /// Returns the epoch of the previous process's records.
@@ -142,7 +150,7 @@ impl Checkpoints {
         let read_copy = |file: &CheckpointFile, import| {
             let disk = node.store_context().disk().context("the node has no disk")?;
             let input = BufReader::with_capacity(BUFFER_BYTES, File::open(&file.0)?);
-            decode_copy(disk, import, input, file.0 == self.files[0].0, read_clock())
+            decode_copy((disk, &self.devices), import, input, file.0 == self.files[0].0, read_clock())
         };
         if let Some(import) = &import {
             let mut files =

@@ -36,7 +36,11 @@ impl OpenDisk {
         })?;
         let state = create_state(config, read_clock())?.into();
         let (devices, found) = open_drives(&options.disk, &state)?;
-        Ok(Some(Self { checkpoints: Checkpoints::new(&options.disk, &state, found), state, devices }))
+        Ok(Some(Self {
+            checkpoints: Checkpoints::new(&options.disk, &state, devices.clone(), found),
+            state,
+            devices,
+        }))
     }
 
     /// Starts the threads. Dropping the result overwrites every key, and waits for none of them.

@@ -84,7 +84,7 @@ fn epoch_that_ends_during_its_import_leaves_the_checkpoint_to_the_next_one() {
     let found_copies = Vec::from_iter(files.iter().map(|file| file.read_epoch().unwrap()));
     // The second copy replaces an incomplete first one.
     File::options().write(true).open(&files[0].0).unwrap().set_len(100).unwrap();
-    let checkpoints = Checkpoints { files, found_copies, epoch: Ok(EPOCH) };
+    let checkpoints = Checkpoints { files, devices: disk.devices, found_copies, epoch: Ok(EPOCH) };
     let now = read_clock();
     node.start_retention(Duration::from_secs(900), Ok(EPOCH), now);
     let claim_in_epoch = |revision| {
@@ -114,7 +114,8 @@ fn checkpoint_without_file_ids_is_imported_only_beside_the_first_drive() {
         node.begin_epoch(Epoch { revision: 2, ..EPOCH }, Arc::default());
         let release = Release { key: create_records().key, requested_at: now, depositor_clock: now };
         let import = node.finish_claim(EPOCH, Ok(release), now);
-        Checkpoints { files, found_copies, epoch: Ok(EPOCH) }.finish_claim(&node, EPOCH, import);
+        Checkpoints { files, devices: disk.devices, found_copies, epoch: Ok(EPOCH) }
+            .finish_claim(&node, EPOCH, import);
         assert_eq!(node.get_import_history().last_outcome, expected_outcome);
     }
 }
