@@ -72,3 +72,18 @@ Five runs of the manual's command side by side, each on 6 AMD EPYC cores, sharin
 | Seed 7101, memcached with extstore | 2.45 | 17% timed out | 39,846 | 46.8 |
 
 Only the run without refusals met 1.05. A time compression of 60 asks each node for the request rate of many, so the cost of a small read from disk decides. [Batches](disk-batches.md) have since cut that cost. memcached was saturated too, so its row shows no difference between the policies.
+
+## Beside tenants that never reread
+
+An outside run had 1.08 there; its workload was not available. The manual's simulation with `--single-use-rate 111.1` adds twice the other tenants' new blocks, so their own amplification has three times the printed excess: 1.044 to 1.056.
+I expected that the refused blocks disturb the admission. They do not. No variant gains more than the seeds differ, so none was kept:
+
+| Variant | Printed amplification, seeds 401, 402, 511 and 512 |
+|---|---|
+| Unchanged | 1.0185, 1.0181, 1.0180, 1.0147 |
+| A restricted tenant's commits do not advance the reviews, whose window they shorten to a third | 1.0198, 1.0210, 1.0176, 1.0145 |
+| They take an eighth of their share of the reuse samples | 1.0185, 1.0179, 1.0182, 1.0144 |
+| Both | 1.0183, 1.0182, 1.0175, 1.0148 |
+| The long stream begins at 1.25 times the mean | 1.0186, 1.0165, 1.0175, 1.0143 |
+
+Without those tenants, the same seeds have 1.046, 1.025, 1.049 and 1.068, and write at 97 to 100% of the limit. So seed 512 misses 1.05 on its own. The margin is lacking at this disk size and write limit with or without such tenants.
