@@ -191,7 +191,6 @@ fn window_follows_a_change_of_the_links_rate() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn first_call_after_a_drop_to_an_eighth_of_the_rate_keeps_its_prefix_with_blocks_of_40_mib() {
     let measure_share = |gigabits: f64| {
         let mut fixture = Fixture::start(0, 40 * MIB, Link::from_gigabits(25.0));
@@ -207,15 +206,25 @@ fn first_call_after_a_drop_to_an_eighth_of_the_rate_keeps_its_prefix_with_blocks
             (prefix * 40 * MIB) as f64 / link.bytes_per_second
         })
     };
-    let (control, [first_share, second_share]) = (measure_share(25.0 / 4.0), measure_share(25.0 / 8.0));
-    assert!(
-        control.into_iter().chain([second_share]).all(|share| share >= MIN_PREFIX_SHARE),
-        "{control:?}, {second_share}"
-    );
-    assert!(
-        first_share >= MIN_PREFIX_SHARE,
-        "known issue: the prefix is {first_share:.2} of what the link carries"
-    );
+    let shares = [25.0 / 4.0, 25.0 / 8.0].map(measure_share);
+    assert!(shares.as_flattened().iter().all(|&share| share >= MIN_PREFIX_SHARE), "{shares:.2?}");
+}
+
+/// Returns the prefix of the first restore after a drop from 25 Gbit/s to `gigabits`, over what the link carries.
+fn measure_share_after_drop(block_bytes: usize, gigabits: f64) -> f64 {
+    let mut fixture = Fixture::start(0, block_bytes, Link::from_gigabits(25.0));
+    let (keys, link) = (fixture.prepare_chain(Restore, 0, 64), Link::from_gigabits(gigabits));
+    assert_eq!(fixture.run_call(Restore, &keys, 10 * SECOND).successful_blocks, 64);
+    fixture.cluster.apply_fault(Fault::SetLink(fixture.client_host, link), SECOND);
+    (fixture.run_call(Restore, &keys, SECOND).successful_blocks * block_bytes) as f64 / link.bytes_per_second
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn first_call_after_a_drop_to_a_fortieth_of_the_rate_keeps_its_prefix() {
+    let [control, share] = [8.0, 40.0].map(|divisor| measure_share_after_drop(10 * MIB, 25.0 / divisor));
+    assert!(control >= MIN_PREFIX_SHARE, "{control:.2}");
+    assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefix is {share:.2} of what the link carries");
 }
 
 #[test]
@@ -406,7 +415,6 @@ fn measure_paused_store_share(start_delay: Duration, pause_duration: Duration) -
 /// The controls have no pause, and the same pause after the client has measured its round trip. See
 /// `journal/bugs/holes-in-cut-stores.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn cut_store_keeps_its_prefix_after_its_first_reply_was_delayed_by_100_ms() {
     let pause_duration = 100 * MILLISECOND;
     let controls =
@@ -416,7 +424,63 @@ fn cut_store_keeps_its_prefix_after_its_first_reply_was_delayed_by_100_ms() {
         "the controls' shares are {controls:.2?}"
     );
     let share = measure_paused_store_share(Duration::ZERO, pause_duration);
-    assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefix is {share:.2} of the committed blocks");
+    assert!(share >= MIN_PREFIX_SHARE, "the prefix is {share:.2} of the committed blocks");
+}
+
+/// The pauses delay the first replies of a client, or those of a later call.
+#[test]
+fn cut_call_keeps_its_prefix_after_a_pause_of_the_client_or_of_half_of_the_nodes() {
+    let link = Link::from_gigabits(6.25);
+    for (operation, is_client_paused) in [(Restore, true), (Restore, false), (Store, true), (Store, false)] {
+        let pause_duration = if is_client_paused { 300 } else { 180 } * MILLISECOND;
+        for earlier_block_count in [0, 24] {
+            let mut fixture = Fixture::start(1, 10 * MIB, link);
+            let [earlier_keys, keys] =
+                [(0, 24), (1, 112)].map(|(index, count)| fixture.prepare_chain(operation, index, count));
+            if earlier_block_count > 0 {
+                fixture.run_call(operation, &earlier_keys.slice(..earlier_block_count), SECOND);
+            }
+            fixture.cluster.world.run_for(SECOND);
+            fixture.start_call(operation, &keys, SECOND);
+            let hosts = if is_client_paused {
+                &[fixture.client_host]
+            } else {
+                &fixture.cluster.hosts[..NODE_COUNT / 2]
+            };
+            hosts
+                .iter()
+                .for_each(|&host| fixture.cluster.world.inject_fault(Fault::Pause(host, pause_duration)));
+            let mut prefix = fixture.wait_for_calls(1)[0].successful_blocks;
+            if operation == Store {
+                prefix = fixture.cluster.world.run_call(fixture.writer, Lookup, keys).successful_blocks;
+            }
+            let link_bytes = link.bytes_per_second * (SECOND - pause_duration).as_secs_f64();
+            assert!(
+                (prefix * fixture.block_bytes) as f64 >= MIN_PREFIX_SHARE * link_bytes,
+                "{operation:?} after {earlier_block_count} blocks, with a pause of {pause_duration:?}: {prefix}"
+            );
+        }
+    }
+}
+
+/// Returns the commits of a store of 40 blocks with a timeout of 0.8 s. The link needs 0.55 s for them, and the replies wait
+/// behind a restore of `restored_count` blocks.
+fn count_commits_beside_restore(seed: u64, restored_count: usize) -> usize {
+    let mut fixture = Fixture::start(seed, 40 << 10, Link::from_gigabits(0.024));
+    let restore_keys = fixture.prepare_chain(Restore, 0, restored_count);
+    let keys = fixture.prepare_chain(Store, 1, 40);
+    fixture.start_call(Store, &keys, 800 * MILLISECOND);
+    fixture.cluster.world.run_for(50 * MILLISECOND);
+    fixture.start_call(Restore, &restore_keys, 3 * SECOND);
+    fixture.wait_for_calls(2)[0].successful_blocks
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn store_that_fits_its_timeout_is_complete_beside_a_restore_that_fills_the_other_direction() {
+    assert_eq!(count_commits_beside_restore(5, 1), 40);
+    let counts = [0, 1, 2, 3, 4, 5].map(|seed| count_commits_beside_restore(seed, 128));
+    assert_eq!(counts, [40; 6], "known issue: the upload window does not cover a round trip that has grown");
 }
 
 #[test]
@@ -488,13 +552,22 @@ fn prefixes_under_sustained_overload_are_most_of_what_the_link_carries() {
     }
 }
 
-/// Each call has 2 blocks, and the measured rate varies by a factor of 8.
+/// Each call has 2 blocks, and each first reply of a node waits behind payload.
 #[test]
-#[should_panic(expected = "known issue")]
 fn new_client_on_a_link_of_4_megabits_keeps_its_prefixes_under_sixfold_overload() {
     let [control, share] = [(5, 3.0), (2, 6.0)].map(|shape| {
         measure_overload_share(Restore, (MIB / 64, Link::from_gigabits(0.004)), SECOND / 4, shape)
     });
-    assert!(control >= MIN_PREFIX_SHARE && share >= 0.5, "{control:.2}, {share:.2}");
+    assert!(control.min(share) >= MIN_PREFIX_SHARE, "{control:.2}, {share:.2}");
+}
+
+/// A block takes a fifth of the timeout.
+#[test]
+#[should_panic(expected = "known issue")]
+fn prefixes_of_two_large_blocks_are_most_of_what_the_link_carries_in_a_slight_overload() {
+    let [control, share] = [3.0, 1.5].map(|load| {
+        measure_overload_share(Restore, (40 * MIB, Link::from_gigabits(10.0)), 170 * MILLISECOND, (2, load))
+    });
+    assert!(control >= MIN_PREFIX_SHARE, "{control:.2}");
     assert!(share >= MIN_PREFIX_SHARE, "known issue: the prefixes are {share:.2} of what the link carries");
 }

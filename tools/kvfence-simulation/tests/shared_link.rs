@@ -272,12 +272,58 @@ fn restores_that_fit_their_timeout_are_complete_beside_a_process_with_a_long_one
 
 /// The long restore needs 0.08 of the link.
 #[test]
-#[should_panic(expected = "known issue")]
 fn restores_that_fit_their_timeout_are_complete_beside_a_process_with_little_slack() {
     let miss_count: usize =
         (0..4).map(|seed| count_misses_beside_long_restore(seed, "other", 4, 20 * SECOND)).sum();
-    assert_eq!(
-        miss_count, 0,
-        "known issue: a client that has shared the link underestimates its rate at first"
+    assert_eq!(miss_count, 0);
+}
+
+/// The long restore needs 0.3 of the link. An equal share is too little for the other one, also with plain TCP.
+#[test]
+#[should_panic(expected = "known issue")]
+fn restore_that_fits_its_timeout_is_complete_beside_a_process_that_needs_a_third_of_the_link() {
+    let miss_count = count_misses_beside_long_restore(0, "acme", 1, 5 * SECOND);
+    assert_eq!(miss_count, 0, "known issue: a call yields for at most an eighth of its timeout");
+}
+
+/// With a fifth of the link, the long restore takes 3.1 s.
+#[test]
+fn restore_with_a_long_timeout_gets_its_share_beside_processes_that_never_pause() {
+    const LONG_BLOCK_COUNT: usize = 60;
+    let mut fixture = Fixture::start(0, [6, 5], MIB, Link::from_gigabits(0.8));
+    let long_keys = fixture.prepare_tenant_chain("other", Restore, LONG_BLOCK_COUNT);
+    let mut chains = vec![long_keys.slice(..8)];
+    chains.extend((0..4).map(|_| fixture.prepare_chain(Restore, 20)));
+    fixture.restore_chains(&chains);
+    chains[0] = long_keys.slice(..0);
+    let group = fixture.clients;
+    fixture.cluster.world.start_call_with(group, (Restore, long_keys), 8 * SECOND, false);
+    let long_record = loop {
+        fixture.cluster.world.start_call_on_each_client(group, Restore, &chains);
+        let records = fixture.wait_for_calls(4);
+        if let Some(&record) = records.iter().find(|record| record.requested_blocks == LONG_BLOCK_COUNT) {
+            break record;
+        }
+    };
+    assert!(
+        long_record.successful_blocks == LONG_BLOCK_COUNT && long_record.latency < 4 * SECOND,
+        "{long_record:?}"
     );
+}
+
+/// The long restores take 0.3 s each, and the short ones 3 ms alone.
+#[test]
+fn short_restore_waits_little_behind_the_long_one_of_another_process() {
+    let mut fixture = Fixture::start(0, [48, 2], 4 << 10, Link::from_gigabits(0.1));
+    let [long_keys, keys] = [900, 10].map(|block_count| fixture.prepare_chain(Restore, block_count));
+    fixture.restore_chains(&[long_keys.slice(..80), keys.clone()]);
+    let (group, chains) = (fixture.clients, [long_keys.slice(..0), keys]);
+    for step in 1..8 {
+        fixture.cluster.world.start_call(group, Restore, long_keys.clone());
+        fixture.cluster.world.run_for(step * 30 * MILLISECOND);
+        fixture.cluster.world.start_call_on_each_client(group, Restore, &chains);
+        let records = fixture.wait_for_calls(2);
+        assert!(records[0].successful_blocks == 10 && records[0].latency < 35 * MILLISECOND, "{records:?}");
+        assert!(records[1].successful_blocks == 900 && records[1].latency < 330 * MILLISECOND, "{records:?}");
+    }
 }

@@ -51,6 +51,8 @@ struct Session {
     bytes_per_second: f64,
     /// The link's rate over the number of its clients.
     equal_rate: f64,
+    /// The client's highest rate since `started_at`, perhaps from before its peers began.
+    max_own_rate: f64,
     /// The bytes by which the deliveries are behind [`MIN_LINK_USE`].
     unused_bytes: f64,
     /// Whether the client has a peer, and the deliveries keep up with [`MIN_LINK_USE`].
@@ -89,14 +91,21 @@ impl LinkPeers {
         self.session.as_ref().is_some_and(|session| session.is_link_contended)
     }
 
-    /// Returns the rate of the whole link, which is at least the client's `own_rate`.
-    pub(super) fn estimate_link_rate(&self, own_rate: f64) -> f64 {
+    /// Returns an equal share of the link's rate, which is at least `own_rate`.
+    fn compute_equal_rate(&self, own_rate: f64) -> f64 {
         self.session.as_ref().map_or(own_rate, |session| session.bytes_per_second.max(own_rate))
+            / self.count_clients()
+    }
+
+    /// Whether a client that has measured `own_rate` can expect `needed_rate` beside its peers.
+    pub(super) fn is_within_equal_share(&self, needed_rate: f64, own_rate: f64) -> bool {
+        let max_own_rate = self.session.as_ref().map_or(0.0, |session| session.max_own_rate);
+        needed_rate <= self.compute_equal_rate(own_rate.max(max_own_rate))
     }
 
     /// Returns `own_rate`, which may have been measured without peers, or an equal share if that is less.
     pub(super) fn limit_rate(&self, own_rate: f64) -> f64 {
-        own_rate.min(self.estimate_link_rate(own_rate) / self.count_clients())
+        own_rate.min(self.compute_equal_rate(own_rate))
     }
 
     /// Returns what the lead takes from the window of a call that needs `needed_rate` to end by its deadline.
@@ -146,10 +155,12 @@ impl LinkPeers {
             carried_bytes: -(in_flight_bytes as f64),
             bytes_per_second: 0.0,
             equal_rate: 0.0,
+            max_own_rate: 0.0,
             unused_bytes: 0.0,
             is_link_contended: false,
         });
         session.last_position = last_position;
+        session.max_own_rate = session.max_own_rate.max(own_rate);
         session.peer_delivered_bytes.retain(|id, _| peers.contains_key(id));
         for (&id, peer) in peers {
             match session.peer_delivered_bytes.insert(id, peer.delivered_bytes) {
@@ -167,9 +178,12 @@ impl LinkPeers {
         let interval = now.duration_since(std::mem::replace(&mut session.updated_at, now));
         let link_rate = session.bytes_per_second.max(own_rate);
         session.equal_rate = link_rate / (peers.len() + 1) as f64;
-        session.unused_bytes += MIN_LINK_USE * link_rate * interval.as_secs_f64();
-        // A block counts when it is complete, so the link may have carried nearly all that is in flight.
-        let uncounted_bytes: f64 = peers.values().map(|peer| peer.in_flight_bytes as f64).sum();
+        let interval_bytes = MIN_LINK_USE * link_rate * interval.as_secs_f64();
+        session.unused_bytes += interval_bytes;
+        // A block counts when it is complete, so the link may have carried nearly all that is in flight. A peer's record
+        // is up to one interval old.
+        let uncounted_bytes =
+            interval_bytes + peers.values().map(|peer| peer.in_flight_bytes as f64).sum::<f64>();
         let total_needed_rate = needed_rate + peers.values().map(|peer| peer.needed_rate as f64).sum::<f64>();
         let needs_larger_share = total_needed_rate <= link_rate
             && last_peer.is_some_and(|peer| (peer.needed_rate as f64) < MIN_PEER_RATE_SHARE * needed_rate);

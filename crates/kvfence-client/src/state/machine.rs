@@ -302,7 +302,7 @@ impl State {
                 None => {}
             },
             Timer::StallWait => self.wake_stall_waiters(),
-            Timer::Connect(node) => pool.handle_timeout(node),
+            Timer::Connect(node) => pool.handle_timeout(node, *now),
             Timer::SlowLink(node) => self.confirm_slow_link(node),
             Timer::Links => self.check_links(),
             Timer::Progress => self.share_progress(),

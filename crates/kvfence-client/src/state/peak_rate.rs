@@ -19,7 +19,7 @@ const BURST_TIME: Duration = Duration::from_millis(1);
 pub(super) struct Delivery {
     pub(super) connection: ConnectionId,
     pub(super) byte_count: usize,
-    /// The time since its request, or for a store since its reservation.
+    /// The time since its request. For a store, the reserve counts as one shortest round trip.
     pub(super) elapsed: Duration,
     pub(super) ended_at: Timestamp,
 }

@@ -21,6 +21,9 @@ const MIN_WINDOW_BYTES: f64 = (256 << 10) as f64;
 const REMAINING_TIME_SHARE: f64 = 1.0 / 3.0;
 /// The window covers this many round trips beside the node's delay. One fills the link, and the rest lets the rate grow.
 const ROUND_TRIP_COUNT: f64 = 2.0;
+/// The window covers this many runs if they take at most [`QUEUE_TIME`], so that a slow connection starts early and holds
+/// a small part of it.
+const MIN_RUN_COUNT: f64 = 5.0;
 /// A frontier advances by at least this share of the window, which keeps the requests large.
 const MIN_GRANT_SHARE: f64 = 0.25;
 /// The calls that wait for one node take at most this share of the window from the others, because it may be slow.
@@ -31,6 +34,7 @@ const RANK_FACTOR: f64 = 4.0;
 const MIN_NODE_BLOCK_COUNT: usize = 2;
 const MIN_NODE_BYTES: f64 = (4 << 20) as f64;
 /// A transfer is *long* if it takes this share of its remaining time, so that eight of them on one link would be cut.
+/// A call also yields to other clients for at most this share of its timeout.
 const LONG_TRANSFER_SHARE: f64 = 1.0 / 8.0;
 /// The remaining time counts up to this, the default timeout, because a transfer takes the link from calls with that one.
 const MAX_REMAINING_TIME: Duration = Duration::from_secs(1);
@@ -181,11 +185,14 @@ impl Window {
         Some(self.entries.values().next()?.transfer.deadline.duration_since(now).min(MAX_REMAINING_TIME))
     }
 
-    /// Whether the deadline of `entry` is so far away that all calls could wait for the peers, and still end by it.
+    /// Whether `entry` has just begun, and its deadline is so far away that all calls could wait for the peers, and still
+    /// end by it with an equal share of the link.
     fn has_slack(&self, entry: &Entry, now: Timestamp) -> bool {
-        let link_rate = self.peers.estimate_link_rate(self.rate.bytes_per_second());
-        entry.transfer.deadline > now + MAX_REMAINING_TIME
-            && entry.compute_needed_rate(self.remaining_bytes, now) <= LONG_TRANSFER_SHARE * link_rate
+        let (deadline, needed_rate) =
+            (entry.transfer.deadline, entry.compute_needed_rate(self.remaining_bytes, now));
+        deadline > now + MAX_REMAINING_TIME
+            && now < entry.added_at + deadline.duration_since(entry.added_at).mul_f64(LONG_TRANSFER_SHARE)
+            && self.peers.is_within_equal_share(needed_rate, self.rate.bytes_per_second())
     }
 
     /// Whether `entry` leaves the link to the peers. Those have no slack, so no two clients wait for each other.
@@ -227,13 +234,15 @@ impl Window {
     /// Returns the most blocks that a call may have requested from one node. A node serves requests in their order, so
     /// other calls wait for these, and a frontier may cover whole runs that take much longer than [`QUEUE_TIME`].
     pub(super) fn compute_node_limit(&self, block_bytes: usize, node_delay: Duration) -> usize {
-        let byte_count = self.rate.bytes_per_second() * (self.compute_fill_time() + node_delay.as_secs_f64());
+        let byte_count = self.rate.bytes_per_second()
+            * (self.compute_fill_time(QUEUE_TIME.as_secs_f64()) + node_delay.as_secs_f64());
         ((byte_count.max(MIN_NODE_BYTES) / block_bytes as f64).ceil() as usize).max(MIN_NODE_BLOCK_COUNT)
     }
 
-    /// Returns the seconds of payload in flight that keep the link full.
-    fn compute_fill_time(&self) -> f64 {
-        QUEUE_TIME.as_secs_f64() + ROUND_TRIP_COUNT * self.rate.round_trip().as_secs_f64()
+    /// Returns the seconds of payload in flight that keep the link full, with a queue of at least `min_queue_time` seconds.
+    fn compute_fill_time(&self, min_queue_time: f64) -> f64 {
+        self.rate.queue_time().as_secs_f64().max(min_queue_time)
+            + ROUND_TRIP_COUNT * self.rate.round_trip().as_secs_f64()
     }
 
     pub(super) fn add_call(&mut self, call: CallId, transfer: Transfer, now: Timestamp) {
@@ -297,6 +306,7 @@ impl Window {
             self.find_grant(now)
         };
         if grant.is_none() {
+            self.rate.record_full_window();
             let delay = SCAN_DELAY_PER_CALL * (self.entries.len().min(MAX_SCANNED_CALL_COUNT) as u32 - 1);
             (self.is_changed, self.scan_delay) = (false, (self.in_flight_bytes, now + delay));
         }
@@ -370,20 +380,43 @@ impl Window {
             return 0.0;
         }
         let (round_trip, block_bytes) = (self.rate.round_trip().as_secs_f64(), transfer.block_bytes as f64);
-        // One run more than the rate needs shows whether a further node raises it.
-        let run_bytes = demand.run_length as f64 * block_bytes;
         let rate = self.peers.limit_rate(self.rate.bytes_per_second());
-        let run_time = (self.rate.count_needed_streams() + 1.0) * run_bytes / rate;
-        let (growth_time, safe_time) =
-            (self.rate.growth_time().as_secs_f64(), REMAINING_TIME_SHARE * remaining_time);
-        let full_time = run_time.max(self.compute_fill_time()).max(growth_time);
-        // A link without a queue is faster than the measured rate, so it needs half of the margin.
-        let time = full_time.min(safe_time + round_trip.max(safe_time.min(growth_time / 2.0)));
+        let (node_delay, safe_time) =
+            (demand.node_delay.as_secs_f64(), REMAINING_TIME_SHARE * remaining_time);
+        let run_bytes = demand.run_length as f64 * block_bytes;
+        let run_time = self.compute_run_bytes(run_bytes, rate * remaining_time, now) / rate;
+        // A short chain is requested at once, which saves requests and cannot keep a queue for long.
+        let (block_count, max_time) =
+            (transfer.positions.len() + transfer.later_count, QUEUE_TIME.as_secs_f64());
+        let min_queue_time = match block_count as f64 * block_bytes / rate <= max_time {
+            true => max_time,
+            false => max_time.min(MIN_RUN_COUNT * run_bytes / rate),
+        };
+        let full_time = run_time.max(self.compute_fill_time(min_queue_time)) + node_delay;
+        // Payload also waits for other things than the link. Those estimates may stem from one late reply, so they get at
+        // most a second `safe_time`.
+        let slow_start_time = self.rate.queue_time().saturating_sub(QUEUE_TIME).as_secs_f64() / 2.0;
+        let time = full_time.min(safe_time + safe_time.min(round_trip.max(node_delay).max(slow_start_time)));
         // Blocks that their nodes already have measure no rate, but each grant of them costs a round trip.
         let round_count = (REMAINING_TIME_SHARE * remaining_time / round_trip).max(1.0);
         let skipped_count = (demand.waiting_count as f64 / round_count).min(demand.skipped_count as f64);
         let min_bytes = (MIN_WINDOW_BYTES / self.peers.count_clients()).min(rate * safe_time);
-        (rate * (time + demand.node_delay.as_secs_f64())).max(skipped_count * block_bytes).max(min_bytes)
+        (rate * time).max(skipped_count * block_bytes).max(min_bytes)
+    }
+
+    /// Returns the payload of the runs, each of `run_bytes`, that must be in flight to use enough nodes. The link is
+    /// expected to carry `capacity_bytes` by the deadline.
+    fn compute_run_bytes(&self, run_bytes: f64, capacity_bytes: f64, now: Timestamp) -> f64 {
+        let stream_count = self.rate.count_needed_streams();
+        // One run more than the rate needs shows whether a further node raises it. If that is a long transfer, it waits
+        // for proof that the link has not become much slower while it was idle.
+        let byte_count = (stream_count + 1.0) * run_bytes;
+        match self.rate.find_unconfirmed_bytes(REMAINING_TIME_SHARE, now) {
+            Some(delivered_bytes) if byte_count > LONG_TRANSFER_SHARE * capacity_bytes => {
+                stream_count.round().max(1.0) * run_bytes - delivered_bytes as f64
+            }
+            _ => byte_count,
+        }
     }
 }
 

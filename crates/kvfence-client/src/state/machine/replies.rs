@@ -137,7 +137,8 @@ impl State {
         if let Reply::Probed { wait, .. } | Reply::Admitted { wait, .. } = &mut reply {
             let round_trip = self.record_round_trip(origin);
             let is_node_idle = self.context.pool.count_download_bytes(node) <= request_bytes;
-            self.context.download_window.rate.record_round_trip(round_trip, is_node_idle);
+            let min_round_trip = self.context.pool.get_min_round_trip(node);
+            self.context.download_window.rate.record_round_trip(round_trip, min_round_trip, is_node_idle);
             self.context.health.record_reply(node, round_trip, *wait, &mut self.context.timers, now);
             *wait = self.context.subtract_own_wait(node, *wait, request_bytes);
         }
@@ -264,8 +265,13 @@ impl State {
                 let delay = round_trip - self.context.pool.get_min_round_trip(responder.node);
                 self.context.health.record_peak_delay(responder.node, delay, self.context.now);
                 let is_node_idle = self.context.pool.is_idle(responder.node);
+                let min_round_trip = self.context.pool.get_min_round_trip(responder.node);
                 // A block takes one round trip for its reserve, and one for its commit.
-                self.context.upload_window.rate.record_round_trip(2 * round_trip, is_node_idle);
+                self.context.upload_window.rate.record_round_trip(
+                    2 * round_trip,
+                    2 * min_round_trip,
+                    is_node_idle,
+                );
                 let (evidence, accepted_count) =
                     (self.create_evidence(responder.node, sent_at, grant), accepted_count as usize);
                 let reserved = Reserved { evidence, accepted_count, outcomes, last_purge, has_max_age };
@@ -285,7 +291,8 @@ impl State {
                 let evidence = self.create_evidence(responder.node, sent_at, grant);
                 self.update_call(call, |call, context| {
                     let (byte_count, ended_at) = (call.blocks().block_bytes(), context.now);
-                    let elapsed = ended_at.duration_since(reserved_at);
+                    let elapsed = ended_at.duration_since(reserved_at)
+                        + context.pool.get_min_round_trip(responder.node);
                     context.upload_window.record_block(Delivery {
                         connection,
                         byte_count,

@@ -34,7 +34,7 @@ impl ConnectionPool {
         let mut chosen: Vec<_> = self.list_open_connections(node).collect();
         if chosen.is_empty() {
             let opening = self.nodes[&node].connections.first().copied();
-            return vec![opening.unwrap_or_else(|| self.open_connection(node))];
+            return vec![opening.unwrap_or_else(|| self.open_connection(node, now))];
         }
         let get_load = |id: &ConnectionId| self.connections[id].table.count_load_bytes();
         chosen.sort_by_key(get_load);
@@ -42,7 +42,7 @@ impl ConnectionPool {
         let expected_count = (count + busy_count).min(self.get_connection_limit());
         if now >= self.nodes[&node].next_connect_at {
             (self.nodes[&node].connections.len()..expected_count)
-                .for_each(|_| _ = self.open_connection(node));
+                .for_each(|_| _ = self.open_connection(node, now));
         }
         chosen.truncate(count);
         chosen

@@ -50,6 +50,8 @@ enum Phase {
 struct Connection {
     node: NodeId,
     phase: Phase,
+    /// The start and the end of its handshake.
+    started_at: Timestamp,
     opened_at: Option<Timestamp>,
     /// Whether the connection has an outdated credential. It serves only until a newer one is open.
     is_retiring: bool,
@@ -130,9 +132,9 @@ impl ConnectionPool {
     }
 
     /// Handles [`Timer::Connect`].
-    pub(super) fn handle_timeout(&mut self, id: NodeId) {
+    pub(super) fn handle_timeout(&mut self, id: NodeId, now: Timestamp) {
         if self.nodes[&id].connections.iter().all(|id| self.connections[id].is_retiring) {
-            self.open_connection(id);
+            self.open_connection(id, now);
         }
     }
 
@@ -264,7 +266,7 @@ impl ConnectionPool {
         Some((connection.node, &connection.table))
     }
 
-    fn open_connection(&mut self, node_id: NodeId) -> ConnectionId {
+    fn open_connection(&mut self, node_id: NodeId, now: Timestamp) -> ConnectionId {
         self.last_connection_id += 1;
         let id = ConnectionId(self.last_connection_id);
         let node = self.nodes.get_mut(&node_id).expect("the node exists");
@@ -273,6 +275,7 @@ impl ConnectionPool {
         let connection = Connection {
             node: node_id,
             phase: Phase::Connecting,
+            started_at: now,
             opened_at: None,
             is_retiring: false,
             has_stalled: false,
@@ -333,9 +336,12 @@ impl ConnectionPool {
         now: Timestamp,
     ) -> Duration {
         let connection = &self.connections[&id];
-        let round_trip = now.duration_since(sent_at.max(connection.opened_at.unwrap_or(sent_at)));
+        let opened_at = connection.opened_at.unwrap_or(now);
+        let round_trip = now.duration_since(sent_at.max(opened_at));
+        // A handshake takes at least one round trip, and a first reply may have waited for payload or for a core.
+        let upper_bound = round_trip.min(opened_at.duration_since(connection.started_at));
         let node = self.nodes.get_mut(&connection.node).expect("an open connection has a node");
-        node.min_round_trip = Some(node.min_round_trip.map_or(round_trip, |known| known.min(round_trip)));
+        node.min_round_trip = Some(node.min_round_trip.map_or(upper_bound, |known| known.min(upper_bound)));
         round_trip
     }
 

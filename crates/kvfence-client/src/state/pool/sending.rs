@@ -182,7 +182,7 @@ mod tests {
             Member { name: "a".into(), address: "a:1".into(), epoch, weight: 1, state: MemberState::Active };
         let mut pool = ConnectionPool::new(settings, 0);
         pool.add_node(NODE, Arc::new(member), 0, 1, &mut Timers::default(), NOW);
-        let ids = [(); 2].map(|()| pool.open_connection(NODE));
+        let ids = [(); 2].map(|()| pool.open_connection(NODE, Timestamp::ZERO));
         for id in ids {
             pool.handle_connected(id, NOW);
             pool.handle_tick(id, false);
@@ -239,7 +239,7 @@ mod tests {
         let (mut pool, [id, _]) = create_idle_pool();
         let request_id = send_age_request(&mut pool, id);
         pool.set_credential_version(1, &mut Timers::default(), NOW);
-        let new_id = pool.open_connection(NODE);
+        let new_id = pool.open_connection(NODE, Timestamp::ZERO);
         pool.handle_connected(new_id, NOW);
         pool.handle_tick(new_id, false);
         pool.actions.clear();

@@ -77,6 +77,7 @@ pub(super) fn is_get_overdue(get: &Get, sent_at: Timestamp, blocks: &Blocks, con
 
 struct SentGet {
     first_index: usize,
+    last_index: usize,
     node: NodeId,
     connection: ConnectionId,
     request_id: u64,
@@ -108,7 +109,10 @@ impl Fetcher {
         locator: &mut Locator,
         context: &mut Context,
     ) {
-        for get in self.gets.extract_if(.., |get| !blocks.is_needed(get.first_index)) {
+        let settled_count = blocks.count_settled_blocks();
+        let is_obsolete =
+            |get: &mut SentGet| get.last_index < settled_count || !blocks.is_needed(get.first_index);
+        for get in self.gets.extract_if(.., is_obsolete) {
             context.pool.cancel_get(get.connection, get.request_id);
         }
         let end = if blocks.stops_at_hole() { blocks.count_located_blocks() } else { blocks.len() };
@@ -222,7 +226,8 @@ impl Fetcher {
                         indexes: part.to_vec(),
                         cache_rule,
                     });
-                self.gets.push(SentGet { first_index: part[0], node, connection, request_id });
+                let (first_index, last_index) = (part[0], part[part.len() - 1]);
+                self.gets.push(SentGet { first_index, last_index, node, connection, request_id });
             }
         }
     }
