@@ -201,8 +201,11 @@ impl LinkRate {
             if round.is_window_full && round.delivered_bytes > 0 {
                 let busy_time = Duration::from_secs_f64(round.delivered_bytes as f64 / self.bytes_per_second);
                 // Slow start leaves a long route idle for most of a round, and only a queue shows that it has ended.
-                let (factor, previous_share) =
-                    if max_queue_time > QUEUE_TIME { (2 * GROWTH_FACTOR, 1.0) } else { (GROWTH_FACTOR, DECAY_FACTOR) };
+                let (factor, previous_share) = if max_queue_time > QUEUE_TIME {
+                    (2 * GROWTH_FACTOR, 1.0)
+                } else {
+                    (GROWTH_FACTOR, DECAY_FACTOR)
+                };
                 self.queue_time = (elapsed.saturating_sub(busy_time) * factor)
                     .max(self.queue_time.mul_f64(previous_share))
                     .clamp(MIN_QUEUE_TIME, max_queue_time);

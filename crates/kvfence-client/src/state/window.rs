@@ -175,6 +175,12 @@ impl Window {
         self.entries.values().next().map_or(0.0, |entry| entry.compute_needed_rate(self.remaining_bytes, now))
     }
 
+    /// Returns the first call's deadline if the link carries more than `min_rate`, but too little to end the calls by then.
+    pub(super) fn find_cut_time(&self, min_rate: f64, now: Timestamp) -> Option<Timestamp> {
+        let is_cut = (min_rate..self.compute_needed_rate(now)).contains(&self.rate.bytes_per_second());
+        Some(self.entries.values().next()?.transfer.deadline).filter(|&deadline| is_cut && deadline > now)
+    }
+
     pub(super) fn has_long_transfer(&self, now: Timestamp) -> bool {
         let rate = self.rate.bytes_per_second();
         self.entries.values().next().is_some_and(|entry| entry.is_long(self.remaining_bytes, rate, now))

@@ -72,8 +72,12 @@ impl State {
     /// Asks another node for zeros, which show whether this client's link is faster than the limit of `slow_node`.
     /// All clients begin with the next node in the ring, which can thus tell how many hosts share the verdict.
     fn request_sample(&mut self, slow_node: NodeId) {
-        let Context { now, view, pool, health, .. } = &mut self.context;
+        let Context { now, view, pool, health, timers, download_window, .. } = &mut self.context;
         let Some(limit) = health.links.find_limit(slow_node) else { return };
+        // The zeros would shorten a prefix, and the limit may be only the node's share of this client's full link.
+        if let Some(deadline) = download_window.find_cut_time(limit as f64, *now) {
+            return timers.set_time(Timer::SlowLink(slow_node), Some(deadline));
+        }
         let Some(attempt_index) = health.links.start_sample(slow_node, *now) else { return };
         let (slow_nodes, nodes) = (health.links.list_slow_nodes(), view.nodes());
         let (before, after) = nodes.split_at(nodes.iter().position(|&node| node == slow_node).unwrap_or(0));
