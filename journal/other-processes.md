@@ -57,7 +57,7 @@ The three restores beside a stopped process ended before their deadline; see the
 ## Limits
 
 - The long call requests its first window before its first exchange, and requests are never taken back. Here that is about 0.2 s of the link.
-- A client that has shared the link underestimates its rate at first, so one that needs about a tenth of it yields late. `restores_that_fit_their_timeout_are_complete_beside_a_process_with_little_slack` is an expected failure.
+- A client that has shared the link underestimates its rate at first, so one that needs about a tenth of it yields late. `restores_that_fit_their_timeout_are_complete_beside_a_process_with_little_slack` was an expected failure, until [the rule changed](bugs/yielding-by-a-rate-estimate.md).
 - A call with a long timeout now takes longer beside other processes, at most until it needs an eighth of the link.
 - With eight nodes, the queue of 512 KB and the seed 401, clients at times avoided one healthy node for some seconds, as `node_suspected`. e0d23506 does so too. [The node states its share of the host's link as its
   own limit](bugs/full-client-link-opens-breakers.md).

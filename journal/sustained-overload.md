@@ -52,5 +52,5 @@ A first comparison on real processes gave 0.00 for the old client at every load,
 ## Limit
 
 With a block time of an eighth to a fifth of the timeout, 1.5 times the link's rate gives 0.70 to 0.83. How much of the rest is idle time between random arrivals was not measured.
-On 4 Mbit/s at sixfold demand, the measured rate swings between 0.07 and 0.58 MB/s. The test `new_client_on_a_link_of_4_megabits_keeps_its_prefixes_under_sixfold_overload` is an expected failure.
+On 4 Mbit/s at sixfold demand, the measured rate swings between 0.07 and 0.58 MB/s. The test `new_client_on_a_link_of_4_megabits_keeps_its_prefixes_under_sixfold_overload` was an expected failure, until [its cause was found](bugs/late-reply-inflates-the-window.md).
 Several processes that overload one link were not measured.

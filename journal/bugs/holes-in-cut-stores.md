@@ -8,7 +8,7 @@ is not known. It now lists each block's result. Four causes of such a result wer
 | The restore that verifies a store met a silence of 200 ms | With a paused node: 227 blocks committed, 234 carried, and a prefix of 42 that ended with `node_stalled` | The measurement's clients have a long `stall_timeout`. It measures the order on the link, and a read of 1 s [cannot wait](../stall-wait.md). |
 | The peak rate counted a burst of commit replies as if the link had carried them at once | Within one event, the rate rose from 4 to 41 MB/s on a link of 9.5 MB/s, and the window granted the whole chain | A burst on one connection counts over the time before it |
 | A lost upload or commit was final, and the store continued behind the hole | Simulated: a prefix of 2 of 147 committed blocks. No disturbed run showed it, because a store alone detects no stall. | The block is reserved again before later ones |
-| One delayed reply becomes the window's round trip or node delay, and a new client's small uploads look like 5 to 10 needed streams | Windows of 60 to 80 blocks instead of 12 | **Open** |
+| One delayed reply becomes the window's round trip or node delay, and a new client's small uploads look like 5 to 10 needed streams | Windows of 60 to 80 blocks instead of 12 | [Fixed later](late-reply-inflates-the-window.md) |
 
 The first guess was the third cause.
 
@@ -30,7 +30,7 @@ One measurement in 30 still fails under these disturbances. The test therefore t
 
 ## The open cause in the simulation
 
-`cut_store_keeps_its_prefix_after_its_first_reply_was_delayed_by_100_ms` is an expected failure. A client stores 128 blocks of 10 MiB over 6.25 Gbit/s with a timeout of 1 s, and is paused once.
+`cut_store_keeps_its_prefix_after_its_first_reply_was_delayed_by_100_ms` was an expected failure. A client stores 128 blocks of 10 MiB over 6.25 Gbit/s with a timeout of 1 s, and is paused once.
 The first row and the two rows of 100 ms are the test. No breaker opens in the rows with a short prefix. The window itself was not recorded.
 
 | Pause | Prefix over committed blocks |
