@@ -9,7 +9,11 @@ Each written value stays true, so two writers do no harm. The script now gives 1
 
 **Rejected without a run.** If each joiner read all heartbeats, a mass start would cost N² reads in each round.
 
-**Still open.** 0.3.0 needed 12 s. Each of a joiner's two steps waits until a member that has not acknowledged it is removed. A silent member may only be paused, and hold blocks that readers would no longer find.
-`restarted_node_is_active_within_thirteen_seconds_while_other_nodes_crash` is the expected failure.
+**The second step.** 0.3.0 needed 12 s. Each of a joiner's two steps waited until a member that had not acknowledged it was removed. A silent member may only be paused, and hold blocks that readers would no longer find.
+But nobody can get the blocks of one at whose address another process answers. The member that writes the progress now checks each silent member, and leaves out the handover of such a one. On a virtual clock, the longest start fell from about 18 s to 13.9 s.
+A restarted process that requests the check at once gave the same 13.9 s, and was not kept, because it needs no silence.
 
-**Test.** `dead_oldest_member_delays_no_join_beyond_its_removal`.
+**Still open.** The first step still waits. Until every member has a later heartbeat, or for 6 s, the joiner can use no promises, so an outage would drop the blocks that it had confirmed. An answer from another process does not prove
+that the old one has stopped, so it cannot shorten that wait. With the wait for its name, a joiner that keeps its blocks needs over 12 s. `restarted_node_is_active_within_thirteen_seconds_while_other_nodes_crash` is the expected failure.
+
+**Tests.** `dead_oldest_member_delays_no_join_beyond_its_removal` and `joiner_waits_for_the_handover_of_a_silent_member_unless_another_process_has_its_address`.

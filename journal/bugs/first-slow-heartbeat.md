@@ -16,6 +16,9 @@ A lease now survives replies of 2.7 s. `node_keeps_its_epoch_behind_a_queue_of_t
 
 **Rejected by calculation.** Renewing the lease from a heartbeat that a failed one finds in the store reaches 2.15 s, and changes a safety rule. Always waiting 2.5 s leaves one retry in an election instead of three.
 
+Promises to a node whose heartbeats keep arriving would pass that test, but not help on a slow link: they wait in the same queue. The node would also have a gap in each round, so as the oldest member it would never complete a purge.
+What is left is a second heartbeat in flight, which needs another rule than "each is conditional on the one before". It was not attempted.
+
 **Cost.** A lost transaction is repeated one round trip later, and each overdue one adds an empty Raft entry. If a transaction is lost while all commits take over 1 s, the client waits 4.5 s instead of 2.5 s.
 A node that alone has replies of over 1.8 s casts no votes and records no purge until that ends.
 

@@ -14,6 +14,7 @@ use super::records::{
 use super::ring_cache::{Record, RingCache, delete_incarnation};
 use super::silent_lease::SilentLease;
 use super::store::Transaction;
+use super::timing::Timing;
 use super::witness::GapFreeRun;
 use crate::time::Timestamp;
 
@@ -42,6 +43,10 @@ struct Peer {
     report: Option<(u64, Timestamp)>,
     /// What the node has answered since `heartbeat`.
     lease: SilentLease,
+    /// The send time of the last [`Monitor::plan_process_checks`] for it since `heartbeat`, and whether another process has
+    /// answered a check since then.
+    checked_at: Option<Timestamp>,
+    is_replaced: bool,
 }
 
 impl Peer {
@@ -110,12 +115,15 @@ impl Monitor {
                 is_current: true,
                 report: None,
                 lease: SilentLease::default(),
+                checked_at: None,
+                is_replaced: false,
             };
             let peer = self.peers.entry(incarnation).or_insert(new_peer);
             let get_sequence = |heartbeat: &Stored<Heartbeat>| heartbeat.value.sequence;
             if peer.heartbeat.as_ref().map(get_sequence) != heartbeat.map(get_sequence) {
                 (peer.silent_since, peer.lease) = (now, SilentLease::default());
                 (peer.unchanged_since, peer.previous_revision) = (now, peer.revision);
+                (peer.checked_at, peer.is_replaced) = (None, false);
             }
             peer.revision = heartbeat.map_or(0, get_write_revision);
             (peer.heartbeat, peer.is_current) = (heartbeat.cloned(), true);
@@ -201,6 +209,33 @@ impl Monitor {
     /// Whether `incarnation` is silent, and has reported a lease on promises that still runs.
     pub fn serves_on_promises(&self, incarnation: u64, now: Timestamp) -> bool {
         self.peers.get(&incarnation).is_some_and(|peer| peer.lease.is_running(now))
+    }
+
+    /// Returns the silent members that are due for a check of the process at their address.
+    pub fn plan_process_checks(&mut self, timing: &Timing, now: Timestamp) -> Vec<u64> {
+        let due_peers = self.peers.iter_mut().filter(|(_, peer)| {
+            peer.is_current
+                && !peer.is_replaced
+                && now >= peer.silent_since + timing.max_regular_silence()
+                && peer.checked_at.is_none_or(|time| now >= time + timing.address_check_interval())
+        });
+        let start_check = |(incarnation, peer): (&u64, &mut Peer)| {
+            peer.checked_at = Some(now);
+            *incarnation
+        };
+        due_peers.map(start_check).collect()
+    }
+
+    /// Records that another process has answered a check of `incarnation` that was sent at `sent_at`.
+    pub fn record_replacement(&mut self, incarnation: u64, sent_at: Timestamp) {
+        if let Some(peer) = self.peers.get_mut(&incarnation) {
+            peer.is_replaced |= peer.checked_at.is_some_and(|time| time <= sent_at);
+        }
+    }
+
+    /// Whether `incarnation` is silent, and another process has its address. Nobody can then get its blocks.
+    pub fn is_replaced(&self, incarnation: u64) -> bool {
+        self.peers.get(&incarnation).is_some_and(|peer| peer.is_replaced)
     }
 
     /// Restarts the timers of the lost records with the next result.

@@ -136,7 +136,7 @@ impl AddressChecks {
     }
 }
 
-fn build_check(member: &Member, checker: u64, now: Timestamp) -> PeerCall {
+pub(super) fn build_check(member: &Member, checker: u64, now: Timestamp) -> PeerCall {
     let Epoch { incarnation, generation, .. } = member.epoch;
     let request = PeerRequest::CheckAddress { incarnation, checker, generation };
     PeerCall { address: member.address.clone(), request, sent_at: now }

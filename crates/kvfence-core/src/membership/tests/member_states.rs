@@ -65,12 +65,12 @@ fn measure_rolling_crashes(node_count: usize, is_oldest_first: bool) -> Duration
     longest
 }
 
-/// A restarted node waits for its name, and in each of its two steps for the removal of at most one dead member.
+/// A restarted node waits for its name, and in its first step for the removal of at most one dead member.
 #[test]
 fn dead_oldest_member_delays_no_join_beyond_its_removal() {
     for (node_count, is_oldest_first) in [(6, true), (10, true), (24, true), (10, false)] {
         let duration = measure_rolling_crashes(node_count, is_oldest_first);
-        assert!(duration < SECOND * 20, "{duration:?} with {node_count} nodes");
+        assert!(duration < SECOND * 15, "{duration:?} with {node_count} nodes");
     }
 }
 
@@ -80,8 +80,26 @@ fn restarted_node_is_active_within_thirteen_seconds_while_other_nodes_crash() {
     let duration = measure_rolling_crashes(10, true);
     assert!(
         duration < SECOND * 13,
-        "known issue: each step waits for a dead member's removal, {duration:?} in all"
+        "known issue: the first step waits for a dead member's removal, {duration:?} in all"
     );
+}
+
+#[test]
+fn joiner_waits_for_the_handover_of_a_silent_member_unless_another_process_has_its_address() {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::default().start(12);
+        let index = (0..12).max_by_key(|index| cluster.nodes[*index].lease.unwrap().epoch.revision).unwrap();
+        cluster.nodes[index].hands_over = false;
+        let joiner = cluster.add_node("joiner");
+        cluster.run_for(SECOND * 3);
+        match is_restarted {
+            true => cluster.restart_node(index),
+            false => cluster.nodes[index].reaches_store = false,
+        }
+        cluster.run_for(SECOND * 4);
+        let expected = if is_restarted { MemberState::Active } else { MemberState::Transit };
+        assert_eq!(cluster.get_statistics(joiner).member_state, Some(expected));
+    }
 }
 
 #[test]

@@ -93,12 +93,13 @@ fn last_node_serves_until_its_outage_limit_after_all_others_have_stopped_in_the_
 fn remover_that_leaves_after_the_outage_keeps_its_long_promise() {
     let mut cluster = Cluster::default().start(3);
     let epoch = cluster.nodes[0].lease.unwrap().epoch;
-    cluster.set_store_reachable(false);
+    // The third node keeps the store, and votes.
+    cluster.nodes[..2].iter_mut().for_each(|node| node.reaches_store = false);
     cluster.access_machine(1).start_drain();
     cluster.run_for(SECOND * 12);
     cluster.nodes[0].reaches_peers = false;
     cluster.nodes[0].is_reachable = false;
-    cluster.nodes[1..].iter_mut().for_each(|node| node.reaches_store = true);
+    cluster.nodes[1].reaches_store = true;
     cluster.access_machine(1).start_leave();
     cluster.run_for(SECOND * 60);
     assert!(cluster.nodes[1].machine.has_left() && cluster.list_serving_epochs().contains(&epoch));

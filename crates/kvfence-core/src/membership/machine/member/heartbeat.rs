@@ -13,6 +13,7 @@ use crate::membership::monitor::HeartbeatSelection;
 use crate::membership::peer::{PeerCall, PeerRequest};
 use crate::membership::purge_completion::FinalWaits;
 use crate::membership::purge_log::PurgeLog;
+use crate::membership::reachability::build_check;
 use crate::membership::records::{
     Heartbeat, Progress, Registration, bump_member_version, bump_version, put_value,
 };
@@ -273,6 +274,7 @@ impl Member {
         self.schedule.removal_at = self.view.monitor.find_next_removal_time(&self.view.cache, now);
         self.replaces_oldest_member = self.follows_silent_oldest_member(process, now);
         self.stored_progress = snapshot.progress;
+        self.check_silent_members(process, now);
         let progress = self.compute_progress();
         if !self.is_founding() {
             for each in progress.into_iter().chain([snapshot.progress]) {
@@ -290,6 +292,18 @@ impl Member {
         self.ask_former_members(reads, snapshot, process, now);
         self.complete_renewal(sent_at, process, now);
         self.check_own_standing(snapshot, process, now)
+    }
+
+    /// Finds the members that have crashed and restarted, so that no join waits for their handover.
+    fn check_silent_members(&mut self, process: &mut Process, now: Timestamp) {
+        if self.aggregates_progress() {
+            let incarnations = self.view.monitor.plan_process_checks(&process.config.timing, now);
+            let members = self.view.cache.get_ring().members.iter();
+            let silent = members.filter(|member| incarnations.contains(&member.epoch.incarnation));
+            process.outputs.extend(
+                silent.map(|member| Output::CallPeer(build_check(member, self.epoch.incarnation, now))),
+            );
+        }
     }
 
     /// Asks `checkers` to check the member's address.
@@ -380,7 +394,11 @@ impl Member {
         }
         find_lowest_progress(members.iter().map(|member| {
             let heartbeat = self.view.monitor.find_heartbeat(member.epoch.incarnation);
-            (member.epoch.revision, heartbeat.map(|heartbeat| heartbeat.progress).unwrap_or_default())
+            let mut progress = heartbeat.map(|heartbeat| heartbeat.progress).unwrap_or_default();
+            if self.view.monitor.is_replaced(member.epoch.incarnation) {
+                progress.handed_over = u64::MAX;
+            }
+            (member.epoch.revision, progress)
         }))
     }
 

@@ -316,6 +316,7 @@ impl Member {
                 self.request_heartbeat();
             }
             (PeerRequest::CheckAddress { incarnation, .. }, PeerReply::Absent) => {
+                self.view.monitor.record_replacement(*incarnation, call.sent_at);
                 self.address_checks.record_cause(*incarnation, "another process answers at the address");
             }
             (PeerRequest::CheckAddress { incarnation, .. }, _) => {
