@@ -773,3 +773,21 @@ fn jitter_does_not_throttle_a_link_that_is_mostly_idle() {
     println!("p99 with jitter: {p99_ms:.0?} ms");
     assert!(p99_ms[0] < 70.0 && p99_ms[1] < 120.0 && p99_ms[2] < 280.0, "{p99_ms:.0?}");
 }
+
+/// Each get that ends is replaced, so the backlog stays at 0.65 of the timeout.
+#[test]
+fn steady_backlog_that_fits_the_timeout_is_no_overload() {
+    let mut model = create_measured_model(64);
+    let get_count = (0.65 * model.link_rate / (8 * model.block_bytes) as f64) as usize;
+    let mut transfers =
+        Vec::from_iter((0..get_count).map(|index| model.submit_get("acme", 3 * index).transfer));
+    let gets = model.run(4.0, |model| {
+        for (index, transfer) in transfers.iter_mut().enumerate() {
+            if model.gets[transfer].finished_at.is_some() {
+                *transfer = model.submit_get("acme", 3 * index).transfer;
+            }
+        }
+    });
+    assert!(gets.len() > 5 * get_count && compute_p99_ms(&gets) < 750.0);
+    assert!(gets.iter().all(|get| get.decision.block_count == 8));
+}

@@ -114,7 +114,7 @@ impl Flow {
     }
 
     /// Returns each queued get with the bytes that no grant covers yet.
-    pub(super) fn iter_gets(&self) -> impl Iterator<Item = (Arrival, u64)> {
+    pub(super) fn iter_gets(&self) -> impl Iterator<Item = (Arrival, u64)> + Clone {
         let transfers = self.queues.iter().flat_map(|queue| &queue.transfers);
         transfers.filter_map(|transfer| Some((transfer.arrival?, transfer.byte_count)))
     }

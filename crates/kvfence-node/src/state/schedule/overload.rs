@@ -34,7 +34,17 @@ pub(super) struct Overload {
     is_active: bool,
     /// The last check that found an overload, and how long that verdict lasts.
     confirmation: (Timestamp, Duration),
+    /// The backlog at the first of the consecutive checks that found an old get.
+    initial_backlog_bytes: Option<u64>,
     next_check_at: Timestamp,
+}
+
+#[derive(Clone, Copy)]
+struct Check {
+    /// The next value of [`Overload::initial_backlog_bytes`].
+    initial_bytes: u64,
+    /// How long the node counts as overloaded; `None` if the backlog shows no overload.
+    duration: Option<Duration>,
 }
 
 impl Scheduler {
@@ -53,36 +63,46 @@ impl Scheduler {
         self.overload.is_active = now.duration_since(confirmed_at) < duration;
         if now >= self.overload.next_check_at {
             self.overload.next_check_at = now + CHECK_INTERVAL;
-            if let Some(duration) = self.check_overload(now) {
+            let check = self.check_overload(now);
+            self.overload.initial_backlog_bytes = check.map(|check| check.initial_bytes);
+            if let Some(duration) = check.and_then(|check| check.duration) {
                 (self.overload.is_active, self.overload.confirmation) = (true, (now, duration));
             }
         }
     }
 
-    /// Returns how long the node counts as overloaded, if its backlog shows an overload.
+    /// Returns `None` unless a get has waited long enough for a measurement.
     ///
-    /// An overload begins when the backlog would outlast the oldest get's timeout. Refusals then keep the backlog short, so
-    /// it lasts while gets still wait for half of what their clients accept.
-    fn check_overload(&self, now: Timestamp) -> Option<Duration> {
+    /// An overload begins when the backlog would outlast the oldest get's timeout and has grown, or leaves gets no time to
+    /// end. Refusals then keep the backlog short, so it lasts while gets still wait for half of what their clients accept.
+    fn check_overload(&self, now: Timestamp) -> Option<Check> {
         let silence_end = self.link_queue.find_silence_end(now);
         let flows = self.iter_backlogged_flows().filter(|flow| self.is_reader_active(flow, silence_end));
+        let gets = flows.clone().flat_map(Flow::iter_gets);
         let get_age = |arrival: &Arrival| now.duration_since(arrival.requested_at);
-        let arrivals = flows.clone().flat_map(Flow::iter_gets).map(|(arrival, _)| arrival);
+        let arrivals = gets.clone().map(|(arrival, _)| arrival);
         let oldest = arrivals.filter(|arrival| get_age(arrival) < arrival.timeout).max_by_key(get_age)?;
-        let (age, accepted_wait) = (get_age(&oldest), oldest.timeout / OVERLOAD_WAIT_DIVISOR);
+        let (age, timeout) = (get_age(&oldest), oldest.timeout);
+        let accepted_wait = timeout / OVERLOAD_WAIT_DIVISOR;
         if age <= accepted_wait / 2 {
             return None;
         }
-        let queued_bytes: u64 =
-            flows.clone().flat_map(Flow::iter_gets).map(|(_, byte_count)| byte_count).sum();
-        let in_flight_bytes: u64 =
-            flows.clone().map(|flow| flow.counted_bytes - flow.counted_move_bytes).sum();
+        let in_flight_bytes = flows.clone().map(|flow| flow.counted_bytes - flow.counted_move_bytes);
+        let backlog_bytes: u64 = gets.map(|(_, byte_count)| byte_count).chain(in_flight_bytes).sum();
+        let initial_bytes = self.overload.initial_backlog_bytes.unwrap_or(backlog_bytes);
         let rate = (self.overload.delivered_bytes - oldest.delivered_bytes) as f64 / age.as_secs_f64();
-        let wait = Duration::try_from_secs_f64((queued_bytes + in_flight_bytes) as f64 / rate)
-            .unwrap_or(Duration::MAX);
-        let begins =
-            || wait > accepted_wait.max(oldest.timeout - age) && self.has_independent_calls(flows, age, now);
-        (if self.is_overloaded() { wait > accepted_wait / 2 } else { begins() }).then_some(accepted_wait)
+        let convert_bytes =
+            |byte_count: u64| Duration::try_from_secs_f64(byte_count as f64 / rate).unwrap_or(Duration::MAX);
+        let (wait, growth) =
+            (convert_bytes(backlog_bytes), convert_bytes(backlog_bytes.saturating_sub(initial_bytes)));
+        let is_overloaded = if self.is_overloaded() {
+            wait > accepted_wait / 2
+        } else {
+            wait > accepted_wait.max(timeout - age)
+                && (growth > accepted_wait / 2 || wait > timeout || age > timeout - accepted_wait)
+                && self.has_independent_calls(flows, age, now)
+        };
+        Some(Check { initial_bytes, duration: is_overloaded.then_some(accepted_wait) })
     }
 
     /// Whether the backlog of `flows`, whose oldest get has `age`, is more than the windows of a few calls. One or two
