@@ -213,10 +213,11 @@ impl Scheduler {
         self.update_flow(connection, now);
         if delivered_bytes > 0 {
             self.hosts[host_index].path.set_upstream(&self.link, now);
+            let route_latency = self.hosts[host_index].path.find_min_latency();
             let upload_rate = self.uploads.compute_bytes_per_second(now);
             self.update_paths(host_index, |path| {
                 path.set_upload_rate(upload_rate);
-                path.record_delivery(host_index, delivered_bytes, granted_at, now)
+                path.record_delivery((host_index, route_latency), delivered_bytes, granted_at, now)
             });
         }
         if self.flows[connection].charged_share != Some(ShareId::MOVES) {

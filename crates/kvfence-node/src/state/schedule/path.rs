@@ -53,8 +53,9 @@ struct Interval {
 #[derive(Clone, Copy, Default)]
 struct Period {
     base_latency: Option<Duration>,
-    /// The highest latency of a first delivery after an idle time, which no queue of this node causes.
-    idle_latency: Duration,
+    /// The most that a first delivery after an idle time took beyond its route's base latency. No queue of this node
+    /// causes that.
+    jitter: Duration,
     peak_rate: f64,
 }
 
@@ -70,6 +71,8 @@ pub(super) struct Path {
     backlogged_host_count: usize,
     /// The latency of a saturated path before this one, which is not this one's queue.
     upstream_latency: Duration,
+    /// The jitter of the link, for a route.
+    upstream_jitter: Duration,
     /// The bytes per second that the node's link receives without a gap.
     upload_rate: f64,
     /// The longest lateness of a delivery report, halved after each interval. Nothing refills the window while
@@ -107,6 +110,7 @@ impl Path {
             recent_hosts: VecDeque::new(),
             backlogged_host_count: 0,
             upstream_latency: Duration::ZERO,
+            upstream_jitter: Duration::ZERO,
             upload_rate: 0.0,
             thread_delay: Duration::ZERO,
             in_flight_bytes: 0,
@@ -126,6 +130,10 @@ impl Path {
             interval: Interval::default(),
             updated_at: Timestamp::ZERO,
         }
+    }
+
+    fn is_link(&self) -> bool {
+        self.min_host_count > 1
     }
 
     /// `None` until the first saturation.
@@ -190,7 +198,8 @@ impl Path {
     }
 
     pub(super) fn add_backlogged_host(&mut self) {
-        self.was_idle |= self.backlogged_host_count == 0;
+        // The first payload on an idle route can wait behind that of other hosts.
+        self.was_idle |= self.backlogged_host_count == 0 && self.is_link();
         self.backlogged_host_count += 1;
     }
 
@@ -228,6 +237,7 @@ impl Path {
     }
 
     pub(super) fn set_upstream(&mut self, upstream: &Self, now: Timestamp) {
+        self.upstream_jitter = upstream.compute_jitter();
         self.upstream_latency = if upstream.is_saturated(now) { upstream.latency } else { Duration::ZERO };
     }
 
@@ -244,22 +254,28 @@ impl Path {
     }
 
     /// Records that `host` acknowledged `byte_count` bytes, the last of them from a grant at `granted_at`.
+    /// `route_latency` is the base latency of the route to that host.
     pub(super) fn record_delivery(
         &mut self,
-        host: usize,
+        (host, route_latency): (usize, Option<Duration>),
         byte_count: u64,
         granted_at: Option<Timestamp>,
         now: Timestamp,
     ) {
         let min_busy_time = MIN_INTERVAL.max(self.compute_target_latency());
+        let peak_rate = self.get_peak_rate();
         let interval = &mut self.interval;
         interval.delivered_bytes += byte_count;
         let was_idle = std::mem::take(&mut self.was_idle);
         let Some(granted_at) = granted_at else { return };
         let (latency, period) = (now.duration_since(granted_at), &mut self.periods[0]);
         lower_to(&mut period.base_latency, latency);
-        if was_idle {
-            period.idle_latency = period.idle_latency.max(latency);
+        // A report can come after a whole grant, whose own time on the link is no jitter.
+        if was_idle
+            && let Some(route_latency) = route_latency
+            && let Ok(transfer_time) = Duration::try_from_secs_f64(byte_count as f64 / peak_rate)
+        {
+            period.jitter = period.jitter.max(latency.saturating_sub(route_latency + transfer_time));
         }
         if granted_at >= self.refilled_at {
             lower_to(&mut interval.min_latency, latency);
@@ -279,9 +295,13 @@ impl Path {
         }
     }
 
+    /// Returns the lowest latency of the last two periods.
+    pub(super) fn find_min_latency(&self) -> Option<Duration> {
+        self.periods.iter().filter_map(|period| period.base_latency).min()
+    }
+
     fn get_base_latency(&self) -> Duration {
-        let latency = self.periods.iter().filter_map(|period| period.base_latency).min();
-        latency.unwrap_or_default().max(self.upstream_latency)
+        self.find_min_latency().unwrap_or_default().max(self.upstream_latency)
     }
 
     fn reset_base_latency(&mut self) {
@@ -290,8 +310,8 @@ impl Path {
 
     /// Returns by how much the latency varies without a queue of this node. No smaller window can remove that.
     fn compute_jitter(&self) -> Duration {
-        let latency = self.periods[0].idle_latency.max(self.periods[1].idle_latency);
-        latency.saturating_sub(self.get_base_latency() + TIMER_LATENESS).min(MAX_JITTER)
+        let jitter = self.periods[0].jitter.max(self.periods[1].jitter).saturating_sub(TIMER_LATENESS);
+        jitter.min(MAX_JITTER).max(self.upstream_jitter)
     }
 
     fn compute_target_latency(&self) -> Duration {
@@ -364,7 +384,7 @@ impl Path {
         let excess_bytes = rate * (self.latency - target).as_secs_f64() / 2.0;
         // If the latency is no queue, a smaller window lowers the next samples, so those alone would shrink it without end.
         // The peak of a route is no such bound, because it depends on what other nodes send to that host.
-        let min_rate = if self.min_host_count > 1 { rate.max(self.get_peak_rate()) } else { rate };
+        let min_rate = if self.is_link() { rate.max(self.get_peak_rate()) } else { rate };
         let window_bytes = (used_bytes - excess_bytes).max(min_rate * target.as_secs_f64());
         self.window_bytes = Some((window_bytes as u64).max(MIN_WINDOW_BYTES));
     }
