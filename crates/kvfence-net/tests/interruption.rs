@@ -109,6 +109,8 @@ fn owner_can_unmap_the_memory_while_the_copy_waits_in_a_page_fault() {
         assert_eq!(libc::ioctl(faults.as_raw_fd(), UFFDIO_REGISTER, missing_pages.as_mut_ptr()), 0);
         faults
     };
+    // SAFETY: this only removes the standard library's handler, which would ignore the first fault.
+    unsafe { libc::signal(libc::SIGSEGV, libc::SIG_DFL) };
     std::thread::scope(|scope| {
         // SAFETY: the buffer is this thread's until the interruption.
         let thread = scope.spawn(|| unsafe { write_ones(&CopyPermit::new(&flag), address, BUFFER_BYTES) });
