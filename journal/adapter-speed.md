@@ -86,3 +86,32 @@ model now reads all weights, and takes 102 ms for 0.8 GB instead of 1.3 ms.
 The larger sizes of `measure_adapters.py` stopped at a failed transfer. With 4 × 32 MiB it was an LMCache store with the status `outdated`, without a purge. The script gave each chunk the time of the plugin's
 start, which is just after the cluster's. The probable cause is the margin for clock drift, a twelfth of the age. The script now sets each chunk's time, as the server does.
 One run with 128 × 2 MiB and one of `node-loss` stopped too, and their statuses were not recorded.
+
+## The GIL in a transformers restore
+
+The target is half of the plain client's speed beside a busy Python thread. Timers around each step of a restore of 4 × 2 MiB, with a model of 32 layers, found these releases of the GIL:
+
+| Step | Releases | Change | Gain with a busy thread |
+|---|---|---|---|
+| The sum of each tensor's words | One for each large tensor | One native call computes a CRC of all CPU weights, on PyTorch's number of threads. Up to 16 MiB, it keeps the GIL. | Not timed alone |
+| `is_inference()` | One for each tensor | The dispatch keys give the same answer. | The step fell from 65 to 10 ms. |
+| OpenMP's getters through `ctypes.CDLL` | Up to three | `ctypes.PyDLL` | Up to 13 ms, in one of two cases |
+| A store's check for NaN | One | Up to 16 MiB, it keeps the GIL. | Not timed alone |
+| The views of the restored state | About three | None | They still take 8 to 10 ms. |
+
+Speed relative to the plain client with a busy thread, in three alternating runs of 5 rounds on three AMD EPYC cores. Other work of a lower priority filled those cores.
+One run of each version ended before its second size, and its error was not recorded.
+
+| Case | Before | After |
+|---|---|---|
+| Restore, 4 × 2 MiB | 0.16, 0.11, 0.15 | 0.24, 0.25, 0.21 |
+| Restore, 4 × 32 MiB | 0.24, 0.38 | 0.49, 0.48 |
+| Store, 4 × 2 MiB | 0.71, 0.90, 0.69 | 0.93, 0.87, 0.80 |
+| Store, 4 × 32 MiB | 0.61, 0.67 | 0.72, 0.61 |
+
+The old version is far above the 0.08 and 0.01 of the Xeon here. A probable cause is that the busy thread also had to wait for a core, and so took the GIL less often.
+A single earlier run of the new version gave restores of 0.07 and 0.78. In its first case the plain client did not wait for the GIL at all.
+
+**Restores miss the target: large ones narrowly, and small ones by half.** The plain client takes 8 ms for a small one, so the adapter has 16. Its check of 420 modules is 10 to 14 ms of pure Python, also with an idle main thread.
+The interpreter hands the GIL over twice in that time, which adds 10 ms, and the views add their own. Meeting the target needs both a native walk of the modules and views through DLPack, which keep the GIL.
+Neither was built: the `prefill` that follows releases the GIL in every operation of its forward pass. Checking less would allow a wrong hit.
