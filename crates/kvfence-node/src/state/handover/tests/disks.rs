@@ -248,30 +248,47 @@ fn restart_beside_disks_that_evict_loses_no_further_block() {
 }
 
 /// The leaver has the blocks of a tenant with a disk quota of 0 in memory, and `BLOCK_COUNT` others mostly on disk.
-fn assert_drain_counts_memory_only_blocks(mut cluster: Cluster, receiver_block_count: u64) {
+fn assert_drain_counts_memory_only_blocks(mut cluster: Cluster, moved_count: u64, receiver_block_count: u64) {
     let mut policies = Policies::default();
     policies.disk_quotas.tenants.insert("small".into(), 0);
     cluster.nodes.iter().for_each(|node| _ = node.context.set_policies(policies.clone()));
     let tenant = std::mem::replace(&mut cluster.namespace.tenant, "small".into());
-    (0..16).for_each(|number| cluster.put_block(0, number));
-    (16..16 + receiver_block_count).for_each(|number| cluster.put_block(1, number));
-    cluster.record_reads(1, &Vec::from_iter((16..16 + receiver_block_count).map(create_key)).repeat(5));
+    (0..moved_count).for_each(|number| cluster.put_block(0, number));
+    (moved_count..moved_count + receiver_block_count).for_each(|number| cluster.put_block(1, number));
+    cluster.record_reads(
+        1,
+        &Vec::from_iter((moved_count..moved_count + receiver_block_count).map(create_key)).repeat(5),
+    );
     let small_tenant = std::mem::replace(&mut cluster.namespace.tenant, tenant);
     let (_, logged_count) = cluster.drain_node(0);
     assert_eq!(cluster.count_absent_blocks(BLOCK_COUNT), 0);
     cluster.namespace.tenant = small_tenant;
-    let lost_count = (0..16).filter(|&number| !cluster.has_block(1, number)).count();
+    let lost_count = (0..moved_count).filter(|&number| !cluster.has_block(1, number)).count();
     assert!(lost_count <= logged_count, "the log lacks lost blocks: {logged_count} of {lost_count}");
 }
 
 #[test]
 fn blocks_from_disk_evict_no_block_that_the_same_drain_has_moved_to_memory_only() {
-    assert_drain_counts_memory_only_blocks(create_cluster(2, 1), 0);
+    assert_drain_counts_memory_only_blocks(create_cluster(2, 1), 16, 0);
 }
 
 #[test]
 fn drain_counts_the_blocks_that_it_displaces_from_a_memory_without_records() {
     let mut cluster = create_cluster(2, 1);
     cluster.settle_on_disks();
-    assert_drain_counts_memory_only_blocks(cluster, 108);
+    assert_drain_counts_memory_only_blocks(cluster, 16, 108);
+}
+
+#[test]
+#[should_panic(expected = "the log lacks lost blocks")]
+fn drain_counts_the_blocks_that_it_displaces_from_a_memory_that_it_has_filled_without_records() {
+    let mut cluster = Cluster::with_disks(0, create_disk_config(1, 4 * BLOCK_COUNT), 0);
+    for memory_blocks in [512, 128] {
+        cluster.memory_bytes = memory_blocks * BLOCK_BYTES;
+        cluster.add_node();
+    }
+    cluster.run_for(SECOND);
+    (0..BLOCK_COUNT).for_each(|number| cluster.write_block(number));
+    cluster.settle_on_disks();
+    assert_drain_counts_memory_only_blocks(cluster, 128, 0);
 }
