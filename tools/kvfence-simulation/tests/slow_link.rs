@@ -174,6 +174,29 @@ fn slow_link_of_the_only_client_opens_no_breaker() {
     assert!(!counts.contains_key("breakers opened for slow nodes"), "{counts:?}");
 }
 
+/// Slows one node's link to under a third for each of `durations`, 5 s apart. Returns whether each opens its breaker.
+fn list_openings(seed: u64, durations: &[u32]) -> Vec<bool> {
+    let fast_link = Link::from_gigabits(0.28);
+    let (mut cluster, group) = start_filled_cluster(seed, fast_link);
+    let (world, host) = (&mut cluster.world, cluster.hosts[0]);
+    let results = durations.iter().map(|&seconds| {
+        assert!(!restore_until(world, group, "v1", "no such event", 5 * SECOND));
+        world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.08)));
+        let has_opened = restore_until(world, group, "v1", "breakers opened", seconds * SECOND);
+        world.inject_fault(Fault::SetLink(host, fast_link));
+        has_opened
+    });
+    results.collect()
+}
+
+#[test]
+fn link_must_stay_slow_for_longer_after_it_has_recovered_by_itself() {
+    for seed in 0..3 {
+        let results = [&[8][..], &[3, 8], &[3, 16]].map(|durations| list_openings(seed, durations));
+        assert_eq!(results, [&[true][..], &[false, false], &[false, true]], "seed {seed}");
+    }
+}
+
 /// Returns the longest restore of twelve clients that starts within 10 s after `create_fault` on one of nine nodes.
 fn measure_longest_restore(seed: u64, create_fault: impl Fn(HostId) -> Fault) -> Duration {
     let settings = Settings { client_count: 0, memory: ByteSize::mib(64), ..Settings::new(9) };

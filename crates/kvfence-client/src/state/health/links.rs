@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
+use super::peak_delay::{PeakDelay, compute_timeout};
 use crate::state::action::NodeId;
 
 /// The references of one check.
@@ -23,7 +24,8 @@ const RECOVERY_FACTOR: f64 = 1.5;
 const RECOVERY_DIVISOR: usize = 4;
 /// A limit may be that of other clients' links, so the breaker opens only if further payload does not raise it. Where
 /// the references are [`VERY_SLOW_LINK_FACTOR`] times as fast, a trial shows that within the first time. Otherwise it
-/// takes the second, because rates vary that much where the clients' links are the bottleneck.
+/// takes the second, because rates vary that much where the clients' links are the bottleneck. Both grow after
+/// verdicts that have ended by themselves.
 const MIN_CONFIRMATION_TIME: Duration = Duration::from_millis(100);
 const MAX_CONFIRMATION_TIME: Duration = Duration::from_secs(3);
 const VERY_SLOW_LINK_FACTOR: f64 = 4.0;
@@ -40,6 +42,8 @@ pub(in crate::state) fn compute_sample_time(byte_count: usize, limit: u64) -> Du
 /// The verdict that a link is slow.
 struct SlowLink {
     found_at: Timestamp,
+    /// The longest verdict that had recently ended by then.
+    peak_duration: Duration,
     sample_count: usize,
     /// When a sample was fast.
     sampled_at: Option<Timestamp>,
@@ -52,6 +56,8 @@ pub(in crate::state) struct Links {
     slow_nodes: BTreeMap<NodeId, SlowLink>,
     /// The recent rate of each reference of the last check, once it has answered.
     references: BTreeMap<NodeId, Option<u64>>,
+    /// The duration of the verdicts that have ended.
+    peak_duration: PeakDelay,
     checked_at: Option<Timestamp>,
     check_interval: Duration,
 }
@@ -117,8 +123,19 @@ impl Links {
         }
         for &(node, is_slow) in &changes {
             self.check_interval = MIN_CHECK_INTERVAL;
-            let link = SlowLink { found_at: now, sample_count: 0, sampled_at: None };
-            _ = if is_slow { self.slow_nodes.insert(node, link) } else { self.slow_nodes.remove(&node) };
+            if is_slow {
+                let peak_duration = self.peak_duration.get_delay(now);
+                self.slow_nodes.insert(
+                    node,
+                    SlowLink { found_at: now, peak_duration, sample_count: 0, sampled_at: None },
+                );
+            } else if let Some(link) = self.slow_nodes.remove(&node) {
+                self.peak_duration.record_delay(
+                    now.duration_since(link.found_at),
+                    MAX_CONFIRMATION_TIME,
+                    now,
+                );
+            }
         }
         changes
     }
@@ -153,8 +170,12 @@ impl Links {
     fn find_first_sample_time(&self, node: NodeId) -> Option<Timestamp> {
         let (faster_count, count) =
             self.count_faster(node, self.find_limit(node)? as f64 * VERY_SLOW_LINK_FACTOR, false);
-        let duration = if faster_count * 2 > count { MIN_CONFIRMATION_TIME } else { MAX_CONFIRMATION_TIME };
-        Some(self.slow_nodes.get(&node)?.found_at + (duration - MIN_CONFIRMATION_TIME))
+        let link = self.slow_nodes.get(&node)?;
+        let duration = match faster_count * 2 > count {
+            true => link.peak_duration.max(MIN_CONFIRMATION_TIME),
+            false => compute_timeout(MAX_CONFIRMATION_TIME, link.peak_duration),
+        };
+        Some(link.found_at + (duration - MIN_CONFIRMATION_TIME))
     }
 
     /// A reference that has not answered counts for the current verdict.

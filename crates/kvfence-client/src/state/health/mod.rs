@@ -5,7 +5,7 @@ mod baseline;
 mod breaker;
 mod links;
 mod overload;
-mod stall_timeout;
+mod peak_delay;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +17,8 @@ use kvfence_core::time::Timestamp;
 use links::Links;
 pub(super) use links::{REFERENCE_COUNT, compute_sample_time};
 use overload::OverloadDetector;
-pub(super) use stall_timeout::DELAY_FACTOR;
-use stall_timeout::{PeakDelay, compute_stall_timeout};
+pub(super) use peak_delay::DELAY_FACTOR;
+use peak_delay::{PeakDelay, compute_timeout};
 
 use super::action::{NodeId, Settings};
 use super::balance::{CacheWeight, MeanDemand};
@@ -154,7 +154,7 @@ impl Health {
         let delays =
             nodes.map(|node| node.peak_delay).chain([self.own_delay]).map(|peak| peak.get_delay(now));
         let delay = delays.max().filter(|_| !self.is_overloaded(now)).unwrap_or_default();
-        compute_stall_timeout(self.stall_timeout, delay.max(min_round_trip))
+        compute_timeout(self.stall_timeout, delay.max(min_round_trip))
     }
 
     /// See [`OverloadDetector::record_stall`].
