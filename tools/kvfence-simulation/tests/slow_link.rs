@@ -174,6 +174,24 @@ fn slow_link_of_the_only_client_opens_no_breaker() {
     assert!(!counts.contains_key("breakers opened for slow nodes"), "{counts:?}");
 }
 
+/// The client's round trips to the other nodes are from before the change.
+#[test]
+fn queue_on_the_link_of_a_client_that_reads_from_one_node_opens_no_breaker() {
+    for node_count in [3, 24] {
+        let settings = Settings { client_count: 0, ..Settings::new(node_count) };
+        let mut cluster = Cluster::start(0, settings);
+        let (world, client_host) = (&mut cluster.world, cluster.hosts[node_count - 1] + 1);
+        let (group, keys) = (add_idle_client(world), derive_keys("v1", 0).slice(..1));
+        world.run_call(group, Operation::Store, keys.clone());
+        count_hits(world, group, Operation::Lookup);
+        let link = Link { delay: Duration::from_millis(50), ..settings.client_link };
+        world.inject_fault(Fault::SetLink(client_host, link));
+        for _ in 0..40 {
+            assert_eq!(world.run_call(group, Operation::Lookup, keys.clone()).miss_reason, None);
+        }
+    }
+}
+
 /// Slows one node's link to under a third for each of `durations`, 5 s apart. Returns whether each opens its breaker.
 fn list_openings(seed: u64, durations: &[u32]) -> Vec<bool> {
     let fast_link = Link::from_gigabits(0.28);

@@ -42,6 +42,11 @@ impl Baseline {
             .map(|entry| entry.1)
     }
 
+    /// Returns the nodes whose costs are from before `time`.
+    pub(super) fn list_nodes_before(&self, time: Timestamp) -> Vec<NodeId> {
+        self.0.iter().filter(|entry| entry.2 < time).map(|entry| entry.0).collect()
+    }
+
     /// Returns the upper median without `node`. It is high if `node` and half of the others are slow.
     pub(super) fn compute_median(&self, node: NodeId) -> Option<f64> {
         let mut costs: Vec<_> = self.0.iter().filter(|entry| entry.0 != node).map(|entry| entry.1).collect();

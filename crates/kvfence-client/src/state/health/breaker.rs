@@ -124,6 +124,12 @@ impl CircuitBreaker {
         })
     }
 
+    /// Returns since when all pings have been late, once the closed breaker has half of those that open it.
+    pub(in crate::state) fn find_suspicion_start(&self) -> Option<Timestamp> {
+        let (since, count) = self.contradictions?;
+        (self.cause().is_none() && count == MIN_FAILED_PING_COUNT / 2).then_some(since)
+    }
+
     /// Records that the breaker has just opened for a silence since `started_at`.
     pub(in crate::state) fn record_stall(&mut self, started_at: Timestamp) {
         self.stall = Some(Stall { started_at, reconnected_at: None, ended_at: None });

@@ -233,6 +233,13 @@ impl Health {
         }
     }
 
+    /// Returns the nodes to ask for a new round trip before late pings open the breaker of `id`. The client's own link
+    /// may have become late since they last answered.
+    pub(super) fn list_outdated_references(&self, id: NodeId) -> Vec<NodeId> {
+        let since = self.nodes.get(&id).and_then(|node| node.breaker.find_suspicion_start());
+        since.map_or_else(Vec::new, |time| self.round_trip_seconds.list_nodes_before(time))
+    }
+
     /// Returns what a ping shows.
     pub(super) fn judge_ping(
         &mut self,

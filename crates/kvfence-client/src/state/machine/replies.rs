@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Admission, CommitOutcome, Rejection, Reply, Response};
+use kvfence_core::message::{Admission, CommitOutcome, Rejection, Reply, Request, Response};
 use kvfence_core::time::Timestamp;
 
 use super::{SERIAL_PERIOD, State};
@@ -365,6 +365,11 @@ impl State {
             }
         });
         self.context.pool.watch_stalled_connections(node);
+        for reference in self.context.health.list_outdated_references(node) {
+            if let Some(connection) = self.find_usable_connection(reference) {
+                self.context.pool.send_request(connection, Request::GetLinkRate, Pending::LinkRate, now);
+            }
+        }
         if matches!(previous_cause, Some(Cause::Unreachable(_))) {
             self.wake_stall_waiters();
         }
