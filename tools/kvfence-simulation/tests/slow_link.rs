@@ -238,7 +238,25 @@ fn measure_longest_restore(seed: u64, create_fault: impl Fn(HostId) -> Fault) ->
     restores.map(|record| record.latency).max().unwrap()
 }
 
-/// See `journal/incoming-queue.md`.
+/// Until the repair, the client sees the same as with a link that stays slow.
+#[test]
+fn restore_outlasts_300_ms_at_250_kilobytes_per_second() {
+    let fast_link = Settings::new(3).node_link;
+    let (mut cluster, group) = start_filled_cluster(0, fast_link);
+    let world = &mut cluster.world;
+    cluster
+        .hosts
+        .iter()
+        .for_each(|&host| world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.002))));
+    world.start_call_with(group, (Operation::Restore, derive_keys("v1", 0)), SECOND, false);
+    world.run_for(Duration::from_millis(300));
+    cluster.hosts.iter().for_each(|&host| world.inject_fault(Fault::SetLink(host, fast_link)));
+    world.run_for(SECOND);
+    let record = world.get_records(group).last().unwrap();
+    assert!(!record.is_store && record.successful_blocks == 8, "{record:?}");
+}
+
+/// See `journal/bugs/limits-of-failover.md`.
 #[test]
 #[should_panic(expected = "known issue")]
 fn link_of_250_kilobytes_per_second_stalls_restores_no_longer_than_a_paused_node() {
