@@ -105,3 +105,28 @@ fn first_restore_of_a_client_avoids_a_slow_link_that_another_client_has_detected
     let latency = world.run_call(idle_group, Operation::Restore, keys).latency;
     assert!(latency <= MAX_LATENCY, "the restore takes {latency:?}");
 }
+
+/// Returns whether a client avoids a node within 3 s of the one lookup that has met its delay of 100 ms.
+fn avoids_late_node(node_count: usize) -> bool {
+    let settings = Settings { client_count: 0, ..Settings::new(node_count) };
+    let mut cluster = Cluster::start(0, settings);
+    let (world, keys) = (&mut cluster.world, derive_keys(0, 1));
+    let group = add_idle_client(world);
+    world.run_call(group, Operation::Store, keys.clone());
+    world.run_call(group, Operation::Lookup, derive_keys(1, 128));
+    let host = *cluster.hosts.iter().find(|&&host| world.count_blocks(host) == 1).unwrap();
+    world.inject_fault(Fault::SetLink(host, Link { delay: Duration::from_millis(50), ..settings.node_link }));
+    world.run_call(group, Operation::Lookup, keys);
+    world.run_for(3 * SECOND);
+    world.take_event_counts().contains_key("breakers opened for slow nodes")
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn late_node_is_avoided_as_soon_in_a_ring_of_72_as_in_one_of_8() {
+    assert!(avoids_late_node(8));
+    assert!(
+        avoids_late_node(72),
+        "known issue: each of the ten late pings waits for the retry delay or a call"
+    );
+}

@@ -174,6 +174,29 @@ fn slow_link_of_the_only_client_opens_no_breaker() {
     assert!(!counts.contains_key("breakers opened for slow nodes"), "{counts:?}");
 }
 
+/// Returns the breakers that open while `host_count` hosts, whose links have all become slow, read from one node.
+fn count_breakers_of_slow_hosts(host_count: usize) -> u64 {
+    let (mut cluster, first_group) = start_filled_cluster(0, Settings::new(3).node_link);
+    let world = &mut cluster.world;
+    let groups =
+        Vec::from_iter([first_group].into_iter().chain((1..host_count).map(|_| add_idle_client(world))));
+    assert_eq!(count_hits(world, first_group, Operation::Restore), BLOCK_COUNT);
+    for index in 1..=host_count {
+        world.inject_fault(Fault::SetLink(cluster.hosts[2] + index, Link::from_gigabits(0.08)));
+    }
+    for &group in groups.iter().cycle().take(20) {
+        world.run_call(group, Operation::Restore, derive_keys("v1", 0));
+    }
+    world.take_event_counts().get("breakers opened for slow nodes").copied().unwrap_or(0)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn slow_links_of_all_three_client_hosts_open_no_breaker() {
+    assert_eq!(count_breakers_of_slow_hosts(2), 0);
+    assert_eq!(count_breakers_of_slow_hosts(3), 0, "known issue: the third host gets no sample");
+}
+
 /// The client's round trips to the other nodes are from before the change.
 #[test]
 fn queue_on_the_link_of_a_client_that_reads_from_one_node_opens_no_breaker() {
