@@ -17,7 +17,7 @@ An independent tester (a model) found that the client then avoided the node for 
 **Cause.** The breaker's ping used a dropped connection until its timeout. A shorter timeout would send handshakes to overloaded nodes.
 
 **Fix.** The connection fails if TCP is retransmitting and has had no acknowledgement for 400 ms after a ping. If the node has stalled, its other connections close too.
-The kernel of a paused or overloaded node still acknowledges, so that node gets no further handshake. [Nor does one behind a proxy](limits-of-failover.md) that acknowledges and drops.
+The kernel of a paused or overloaded node still acknowledges, so that node gets no further handshake. One behind a proxy that acknowledges and drops gets one [when a read needs it](limits-of-failover.md#a-proxy-that-acknowledges-and-drops).
 
 **Tests.** `silently_dropped_connection_is_replaced_before_the_ping_timeout` and `silent_node_whose_kernel_acknowledges_the_ping_keeps_its_connection`.
 
