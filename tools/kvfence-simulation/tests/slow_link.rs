@@ -215,12 +215,12 @@ fn queue_on_the_link_of_a_client_that_reads_from_one_node_opens_no_breaker() {
     }
 }
 
-/// Slows one node's link to under a third for each of `durations`, 5 s apart. Returns whether each opens its breaker.
+/// Slows another node's link to under a third for each of `durations`, 5 s apart. Returns whether each opens its breaker.
 fn list_openings(seed: u64, durations: &[u32]) -> Vec<bool> {
     let fast_link = Link::from_gigabits(0.28);
     let (mut cluster, group) = start_filled_cluster(seed, fast_link);
-    let (world, host) = (&mut cluster.world, cluster.hosts[0]);
-    let results = durations.iter().map(|&seconds| {
+    let world = &mut cluster.world;
+    let results = durations.iter().zip(&cluster.hosts).map(|(&seconds, &host)| {
         assert!(!restore_until(world, group, "v1", "no such event", 5 * SECOND));
         world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.08)));
         let has_opened = restore_until(world, group, "v1", "breakers opened", seconds * SECOND);
