@@ -310,6 +310,22 @@ fn long_round_trip_keeps_the_prefix_on_a_full_link() {
     }
 }
 
+/// A run of 8 blocks takes 0.56 s. With one run at first, the four restores take 7.4 s together.
+#[test]
+fn new_client_with_a_distant_deadline_soon_uses_several_slow_nodes() {
+    let latencies = [0, 1, 2, 3].map(|index| {
+        let mut fixture = Fixture::start(0, 2 * MIB, Link::from_gigabits(2.8));
+        let keys = fixture.prepare_chain(Restore, index, 80);
+        for &host in &fixture.cluster.hosts {
+            fixture.cluster.world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.24)));
+        }
+        let record = fixture.run_call(Restore, &keys, 8 * SECOND);
+        assert_eq!(record.successful_blocks, 80, "{record:?}");
+        record.latency
+    });
+    assert!(latencies.iter().sum::<Duration>() < 6900 * MILLISECOND, "{latencies:?}");
+}
+
 #[test]
 fn new_client_finds_that_a_long_chain_is_present_within_few_round_trips() {
     let mut fixture =

@@ -151,6 +151,9 @@ impl LinkRate {
             self.bytes_per_second = self.bytes_per_second.max(rate);
         }
         self.round.delivered_bytes += byte_count;
+        // A round waits for its slowest node, but each block bounds the rate too.
+        self.bytes_per_second =
+            self.bytes_per_second.max(compute_rate(byte_count, elapsed.max(MIN_QUEUE_TIME)));
         let block =
             Some((byte_count, byte_count as f64 / elapsed.saturating_sub(min_round_trip).as_secs_f64()));
         if block > self.fastest_block {

@@ -24,6 +24,8 @@ const ROUND_TRIP_COUNT: f64 = 2.0;
 /// The window covers this many runs if they take at most [`QUEUE_TIME`], so that a slow connection starts early and holds
 /// a small part of it.
 const MIN_RUN_COUNT: f64 = 5.0;
+/// The most runs in flight before the rate is measured.
+const INITIAL_RUN_COUNT: f64 = 4.0;
 /// A frontier advances by at least this share of the window, which keeps the requests large.
 const MIN_GRANT_SHARE: f64 = 0.25;
 /// The calls that wait for one node take at most this share of the window from the others, because it may be slow.
@@ -390,7 +392,7 @@ impl Window {
         let (node_delay, safe_time) =
             (demand.node_delay.as_secs_f64(), REMAINING_TIME_SHARE * remaining_time);
         let run_bytes = demand.run_length as f64 * block_bytes;
-        let run_time = self.compute_run_bytes(run_bytes, rate * remaining_time, now) / rate;
+        let run_time = self.compute_run_bytes(run_bytes, rate, remaining_time, now) / rate;
         // A short chain is requested at once, which saves requests and cannot keep a queue for long.
         let (block_count, max_time) =
             (transfer.positions.len() + transfer.later_count, QUEUE_TIME.as_secs_f64());
@@ -410,15 +412,23 @@ impl Window {
         (rate * time).max(skipped_count * block_bytes).max(min_bytes)
     }
 
-    /// Returns the payload of the runs, each of `run_bytes`, that must be in flight to use enough nodes. The link is
-    /// expected to carry `capacity_bytes` by the deadline.
-    fn compute_run_bytes(&self, run_bytes: f64, capacity_bytes: f64, now: Timestamp) -> f64 {
+    /// Returns the payload of the runs, each of `run_bytes`, that must be in flight to use enough nodes.
+    fn compute_run_bytes(&self, run_bytes: f64, rate: f64, remaining_time: f64, now: Timestamp) -> f64 {
         let stream_count = self.rate.count_needed_streams();
+        if stream_count == 0.0 && run_bytes > MIN_NODE_BYTES {
+            // One slow node would pass for a slow link. A distant deadline leaves the time to ask several, and the limit
+            // for each node keeps the requests for such large runs few.
+            let spare_bytes =
+                rate * REMAINING_TIME_SHARE * (remaining_time - MAX_REMAINING_TIME.as_secs_f64());
+            if spare_bytes > run_bytes {
+                return spare_bytes.min(INITIAL_RUN_COUNT * run_bytes);
+            }
+        }
         // One run more than the rate needs shows whether a further node raises it. If that is a long transfer, it waits
         // for proof that the link has not become much slower while it was idle.
         let byte_count = (stream_count + 1.0) * run_bytes;
         match self.rate.find_unconfirmed_bytes(REMAINING_TIME_SHARE, now) {
-            Some(delivered_bytes) if byte_count > LONG_TRANSFER_SHARE * capacity_bytes => {
+            Some(delivered_bytes) if byte_count > LONG_TRANSFER_SHARE * rate * remaining_time => {
                 stream_count.round().max(1.0) * run_bytes - delivered_bytes as f64
             }
             _ => byte_count,
