@@ -334,6 +334,29 @@ fn tenants_get_equal_shares_beside_faster_uploads() {
     assert!(few > 0.42 * (few + many), "unequal shares: {few} and {many} gets");
 }
 
+/// A known issue: a tenant has one account for its share of the threads and of the link.
+#[test]
+#[should_panic(expected = "known issue")]
+fn tenants_get_equal_shares_of_the_link_although_one_also_reads_on_the_same_host() {
+    let [control, share] = ["third", "few"].map(|local_tenant| {
+        let mut model = create_model(8);
+        let route =
+            Route { thread_index: 0, host: [127, 0, 0, 1].into(), is_same_host: true, segment_bytes: 1 };
+        let connection = model.scheduler.open_connection(route);
+        let gets = model.run(4.0, |model| {
+            model.offer_load("few", 0..CONNECTION_COUNT / 2, model.link_rate);
+            model.offer_load("many", CONNECTION_COUNT / 2..CONNECTION_COUNT, model.link_rate);
+            if model.random.random_ratio(1, 15) {
+                model.submit_local_get(local_tenant, connection);
+            }
+        });
+        let finished_gets = gets.iter().filter(|get| get.finished_at.is_some());
+        finished_gets.clone().filter(|get| get.tenant == "few").count() as f64 / finished_gets.count() as f64
+    });
+    assert!(control > 0.42, "beside the local reads of a third tenant: {control:.2}");
+    assert!(share > 0.42, "known issue: the tenant with local reads gets {share:.2} of the link");
+}
+
 #[test]
 fn a_tenant_with_a_slow_host_does_not_idle_the_link() {
     let mut model = create_measured_model(8);

@@ -229,8 +229,25 @@ impl Model {
         }
     }
 
+    /// Requests at most one block on a connection that the test has opened, and that does not pass the link.
+    pub fn submit_local_get(&mut self, tenant: &'static str, connection: ConnectionId) {
+        let (tenant, timeout) = (Some(tenant.into()), Duration::MAX);
+        let demand =
+            Demand { tenant, block_bytes: self.block_bytes, block_count: 1, max_wait: timeout, timeout };
+        self.scheduler.admit(connection, &demand, self.now);
+        self.drive_connection(connection.0);
+    }
+
     fn drive_connection(&mut self, connection: usize) {
         let (id, now) = (ConnectionId(connection), self.now);
+        if connection >= self.sockets.len() {
+            while let Some(grant) = self.scheduler.take_grant(id, now) {
+                let result = SendResult { sent_bytes: grant.byte_count, ..SendResult::default() };
+                self.scheduler.finish_grant(id, result, now);
+                self.scheduler.report_delivery(id, Delivery::default(), now);
+            }
+            return;
+        }
         if self.sockets[connection].grant.is_none()
             && let Some(grant) = self.scheduler.take_grant(id, now)
         {
