@@ -41,7 +41,7 @@ No run had a wrong hit.
 
 ## `overloaded_link` in the simulation
 
-`complete_restores_use_most_of_a_link_that_one_or_two_hosts_overload` is an expected failure. 96 clients restore one prompt of 2 MiB from one node, at three times its link's 50 MB/s.
+`complete_restores_use_most_of_a_link_that_one_or_two_hosts_overload` was an expected failure until [overloads were measured](overload-gate.md). 96 clients restore one prompt of 2 MiB from one node, at three times its link's 50 MB/s.
 
 | Client hosts | Complete restores over the link's rate (limit 0.70) | `overloaded` | `deadline` |
 |---|---|---|---|

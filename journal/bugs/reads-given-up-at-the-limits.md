@@ -24,7 +24,7 @@ An independent tester (a model) showed three regressions of the first versions, 
 | Any lower measured rate replaces the flag | Four hosts with 2 MB/s looked like the link, and a fast host got 0.02 of its blocks. The flag was the remedy for that. | Only down to half (`slow_hosts_do_not_replace_the_configured_rate`). A link below half is open: the node has no evidence that separates the two. |
 | Any announced wait excuses a late ping | With the flag, a delay of 60 ms itself gives a wait of 100 us, so that node was never avoided | The wait is subtracted |
 | No returned block gets a second start timeout | Beside a paused replica, 96 of 128 restores with a timeout of 0.6 s were refused | Only if the replica was overloaded, not if it has failed (`block_whose_replica_fails_late_gets_a_whole_start_timeout_at_the_first_node`) |
-| The newest get is the probe | A healthy get that is older than the dead ones still waits 100 ms for each | Open. Untried: double the probes in each silent period. A very slow link must not queue them all. |
+| The newest get is the probe | A healthy get that is older than the dead ones still waits 100 ms for each | [Fixed later](get-among-cut-off-hosts.md) |
 
 ## Two tests passed by their seed
 

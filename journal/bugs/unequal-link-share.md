@@ -23,6 +23,14 @@ and the other readers' p99 rose from 9 to 100 ms.
 
 **Tests.** `tenants_on_only_two_hosts_get_equal_shares` and `tenants_on_two_slow_hosts_fill_both_routes_and_leave_the_link_without_an_estimate`.
 
-**Still open.** At 600 MB/s the smaller share on two hosts rose only from 0.12 and 0.13 to 0.29 and 0.32. The cause is not isolated, and no test shows it.
-Beside faster uploads no path gets a rate, because the node takes each queue for theirs: `tenants_get_equal_shares_beside_faster_uploads` is expected to fail.
-A tenant's reads on the node's own host count toward its share of the link. The rule also uses `--link-rate`, which was not measured.
+## Beside faster uploads
+
+The node takes each queue for that of the uploads, so no path got a rate, and the rule was off: 14 gets against 167 in the model.
+
+**Fix.** Without an estimate, the rule compares the link's rate with its recent peak, which needs no queue. That replaces the sum of the hosts' rates. The smaller share is 0.46 to 0.48 in the model, also with two hosts.
+
+**Test.** `tenants_get_equal_shares_beside_faster_uploads`.
+
+**Still open.** A tenant's reads on the node's own host count toward its share of the link, because one account serves the threads and the link. It then gets 0.32:
+`tenants_get_equal_shares_of_the_link_although_one_also_reads_on_the_same_host` is expected to fail.
+An earlier run with two hosts at 600 MB/s gave shares of 0.29 and 0.32, for a cause that was not isolated. That did not repeat: two runs gave 0.50 and 0.43 with the sum of the rates, and 0.50 twice with the peak.
