@@ -16,6 +16,8 @@ const CPU_COSTS: CpuCosts = CpuCosts {
     frame: Duration::from_micros(600),
     block: Duration::from_micros(600),
 };
+/// The load factor at which the busiest node begins to shed requests.
+const CAPACITY: f64 = 1.1;
 /// With three, the loss is within 0.001 of [`HIT_RATE_TOLERANCE`], so any change could decide the outcome.
 const PAUSED_COUNT: usize = 5;
 const HIT_RATE_TOLERANCE: f64 = 0.03;
@@ -50,12 +52,13 @@ fn start_world(cpu_costs: Option<CpuCosts>, block_bytes: usize) -> (World, usize
     (world, group)
 }
 
-/// What the calls of one load achieve and cost in each second.
+/// What the calls of one load achieve and cost in each second, and the share of their writes that succeed.
 #[derive(Debug)]
 struct Rates {
     calls: f64,
     hits: f64,
     progress_exchanges: f64,
+    write_success: f64,
 }
 
 /// Steps to `load_factor`, and measures the next [`STEP_DURATION`].
@@ -67,7 +70,11 @@ fn measure_rates(world: &mut World, group: usize, load_factor: f64) -> Rates {
     let exchange_count = world.take_event_counts().get("progress exchanges").copied().unwrap_or(0);
     let (records, seconds) = (&world.get_records(group)[first_index..], STEP_DURATION.as_secs_f64());
     let restores = records.iter().filter(|record| !record.is_store);
+    let stores = records.iter().filter(|record| record.is_store);
+    let written_count: usize = stores.clone().map(|record| record.successful_blocks).sum();
     Rates {
+        write_success: written_count as f64
+            / stores.map(|record| record.requested_blocks).sum::<usize>() as f64,
         calls: records.len() as f64 / seconds,
         hits: restores.map(|record| record.successful_blocks).sum::<usize>() as f64 / seconds,
         progress_exchanges: exchange_count as f64 / seconds,
@@ -78,10 +85,20 @@ fn measure_rates(world: &mut World, group: usize, load_factor: f64) -> Rates {
 #[test]
 fn step_to_twice_the_capacity_keeps_the_hits_and_adds_little_work_to_each_call() {
     let (mut world, group) = start_world(Some(CPU_COSTS), 256 << 10);
-    let [at_capacity, overloaded] = [1.1, 2.2].map(|factor| measure_rates(&mut world, group, factor));
+    let [at_capacity, overloaded] =
+        [CAPACITY, 2.0 * CAPACITY].map(|factor| measure_rates(&mut world, group, factor));
     assert!(overloaded.hits > 0.97 * at_capacity.hits, "{overloaded:?} after {at_capacity:?}");
     assert!(overloaded.progress_exchanges < 4.0 * overloaded.calls, "{overloaded:?}");
     assert!(world.get_violations().is_empty(), "{:?}", world.get_violations());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nearly_all_writes_succeed_at_a_tenth_above_the_capacity() {
+    let (mut world, group) = start_world(Some(CPU_COSTS), 4096);
+    let shares = [(); 3].map(|()| measure_rates(&mut world, group, 1.1 * CAPACITY).write_success);
+    assert!(shares.iter().all(|&share| share > 0.3), "{shares:?}");
+    assert!(shares.iter().all(|&share| share > 0.95), "known issue: the writes that succeed are {shares:?}");
 }
 
 /// Returns the hit rates before [`PAUSED_COUNT`] nodes pause for 12 s, and from 2 to 22 s after they resume.
