@@ -96,7 +96,7 @@ fn step_to_twice_the_capacity_keeps_the_hits_and_adds_little_work_to_each_call()
 #[should_panic(expected = "known issue")]
 fn nearly_all_writes_succeed_at_a_tenth_above_the_capacity() {
     let (mut world, group) = start_world(Some(CPU_COSTS), 4096);
-    let shares = [(); 3].map(|()| measure_rates(&mut world, group, 1.1 * CAPACITY).write_success);
+    let shares = [(); 6].map(|()| measure_rates(&mut world, group, 1.1 * CAPACITY).write_success);
     assert!(shares.iter().all(|&share| share > 0.3), "{shares:?}");
     assert!(shares.iter().all(|&share| share > 0.95), "known issue: the writes that succeed are {shares:?}");
 }

@@ -1,0 +1,80 @@
+# The cliff at the highest load
+
+## Problem
+
+5% above its highest load on `tellwick`, with full CPUs, release 0.4.0 had a hit rate of 0.73 to 0.80, and 36 to 59% of its writes succeeded. One run at twice the capacity collapsed to 0.03.
+The targets were hits a second within 3% of their peak up to twice that load, also after a sudden step, and 95% of the writes at 1.1 times. **The collapse is gone, and both targets are missed.**
+
+## Method
+
+`links --nodes 12 --systems kvfence --no-search --step-duration 3s`, scaled down, with 100 client processes on 6 virtual cores, and without link-time optimization. Variants were switches that a running cluster reread, so they
+alternated step by step. Other jobs kept the machine's load average between 100 and 300, and the capacity varied between the loads 4 and 6.5. Single steps of one variant differ by up to a factor of two, so counts of events decided more than rates.
+
+## Causes
+
+The load shedder's limits were the first suspect. But the nodes took only 17 to 21% of the CPU time. In the overload the *clients* used 4.3 cores instead of 3.1, for fewer hits and almost no writes.
+
+| Each second | Load 4.5, which passes | Load 7 | Load 10, collapsed |
+|---|---|---|---|
+| Hits | 29,000 | 22,700 | 1,200 |
+| Probes and gets | 4,900 | 4,900 | 1,100 |
+| Progress exchanges | Under 50 | 10,300 | 10,600 |
+| Ticks of waiting connections | 6,600 | 13,700 | 25,600 |
+| Pings | 75 | 810 | 1,030 |
+
+All three kinds of extra work grow with the time that calls wait, and make them wait longer.
+
+1. **Progress exchanges.** A lack of CPU time lowers a client's measured rate, so each call counted as a [long transfer](shared-link.md). The client then woke twice and read and wrote a file every 2 ms, which took 19% of all CPU time in a profile.
+   Shards need equal progress only at their deadline, so the interval is now a 32nd of the remaining time, and at least 2 ms.
+2. **Pings.** A reply was late at 40 ms above the other nodes' median. If the client lacks CPU time, its replies wait for 0 to 500 ms, so half were late and each cost a ping. A reply must now also exceed the median by three times the other nodes' queue delay.
+3. **Ticks** are now shared by the connections of a thread. That was a separate change, and the next table does not have it.
+
+## Results
+
+Thousands of hits a second in each step, with seeds 9201 to 9203. No hit was wrong.
+
+| Full CPUs | Load | Before | Both changes | Writes that succeed: before; after |
+|---|---|---|---|---|
+| Nodes and clients share 6 cores | 5 | 32.7, 21.6 | 34.6, 33.3 | 1.00, 0.09; 1.00, 1.00 |
+| | 5.5 | 20.4 | 29.9 | 0.03; **0.34** |
+| | 6 | 26.1, 19.9 | 25.9, 30.7 | 0.12, 0.06; 0.15, 0.22 |
+| | 7 | 21.9, 20.5 | 32.3, 27.7 | 0.02, 0.03; 0.11, 0.13 |
+| | 11 | **3.7, 7.4** | 32.4, 26.8 | At most 0.01 |
+| Clients on 3 cores; the nodes have 3 others and idle time | 5 | 22.2, 27.7 | 23.1, 26.2 | 0.42, 0.63; 0.51, 0.70 |
+| | 7 | 25.0, 25.1 | 28.3, 26.0 | 0.22 to 0.24 |
+| | 10 | 21.3, 22.5 | 20.8, 25.1 | 0.13 to 0.16 |
+| All nodes on 1 core; the clients have 5 others, idle time and no host caches | 2 | 9.7 | 12.5 | 0.48; 1.00 |
+| | 2.5 | 11.1, 11.0 | 11.1, 11.9 | 0.82, 0.98; 0.49, 0.99 |
+| | 3 | 10.3, 10.7 | 9.3, 9.6 | 0.06, 0.61; 0.35, 0.42 |
+| | 5 | 11.5, 11.6 | 10.3, 13.0 | 0.06, 0.28; 0.03, 0.05 |
+
+The gain on shared cores is that of the first change: with an interval of 100 ms alone, four pairs of steps went from 16 to 20 thousand to 26 to 33. The second one took the pings of clients with full CPUs from 1,800 to 2,200 a second to 210 to 320.
+It added 5% to their hits, which is within the noise. Neither helps where only the nodes lack CPU time.
+
+In the simulation, where each node has a core and clients take no CPU time, hits a second keep rising: 6,800 at the capacity, 9,300 at 1.8 times and 11,700 at 2.7 times.
+`step_to_twice_the_capacity_keeps_the_hits_and_adds_little_work_to_each_call` checks that, and counts the exchanges.
+
+**Cost.** A shard sees its peers' progress up to 31 ms late while the deadline is far. A slow node is avoided only beyond three times the others' queue delay, which matters once that is over 13 ms.
+
+## What did not work
+
+Each row is on top of the first change.
+
+| Option | Result |
+|---|---|
+| A rejected reserve makes no reads serial | 24 against 27 thousand hits a second in six steps to twice the load. Two of the six recovered late, against one. |
+| Parallel calls after a rejection | In the simulation, half of the hits at 2.7 times the capacity. Serial calls cost a client only about 15% more CPU time. |
+| A number of parallel runs that each rejection halves, and that 16 replies raise by one | 5 to 18% more hits just above the capacity on shared cores, but 6 to 23% fewer with the nodes on one core |
+| Limits of 50 ms for reads and 30 ms for writes, instead of 20 and 5 | 2% more hits just above the capacity, and 40% fewer at twice that |
+| Limits of 60 ms, and no withheld reserves | In the simulation, 0.91 of the writes instead of 0.82 at 1.1 times the capacity, but 7% fewer hits and twice the latency at twice that |
+| No verdict on late replies for a second after any rejection | 4% more hits. Not kept, because clients would never avoid a single node that lacks CPU time. |
+| No client window | Half of the hits when the clients' CPUs are full |
+
+## What stands in the way
+
+- **Hits on shared cores are 6 to 25% below their peak.** The load generator and the keys take 22% of the CPU time at twice the capacity, against 11% at the peak. The clients' I/O threads take 45 to 49% instead of 34%, without a function that stands out.
+  In the first second of a step to twice the load, hits fall to 21 to 29 thousand from 29.
+- **Writes.** A node sheds them first, by design, and each cut restore is followed by a store of the rest of its prompt, which counts as failed although the nodes have those blocks. A request has 11 new blocks and a cut one about 50,
+  so 95% allows only about 1 cut restore in 80. `nearly_all_writes_succeed_at_a_tenth_above_the_capacity` is the expected failure.
+- **Nothing sheds calls when only the clients lack CPU time.** Their calls then run to the deadline, and some are late.
+- **Nodes that share a core** deliver up to 26% less than their peak at 1.5 times that load, and half of the restores run to the deadline. The cause was not isolated.
