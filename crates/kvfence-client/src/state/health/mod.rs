@@ -28,9 +28,6 @@ use crate::outcome::Reason;
 
 /// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
 const LATE_DIVISOR: u32 = 5;
-/// It must also exceed the baseline by this many times the other nodes' queue delay, whose spread grows with its length.
-/// Otherwise half of the replies to a client that lacks CPU time are late, and each costs a ping.
-const SPREAD_FACTOR: f64 = 3.0;
 /// After a late ping, an open breaker needs one that has queued for less than the threshold divided by this.
 const RECOVERY_DIVISOR: u32 = 2;
 
@@ -219,18 +216,14 @@ impl Health {
         node.wait = wait;
         self.record_get_delay(id, wait, timers, now);
         self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
-        if self.is_late(id, round_trip, self.late_threshold, now) && !self.overload.is_overloaded(now) {
+        if self.is_late(id, round_trip, self.late_threshold) && !self.overload.is_overloaded(now) {
             self.update_breaker(id, timers, |breaker| breaker.request_ping(now));
         }
     }
 
-    fn is_late(&self, id: NodeId, round_trip: Duration, threshold: Duration, now: Timestamp) -> bool {
+    fn is_late(&self, id: NodeId, round_trip: Duration, threshold: Duration) -> bool {
         let Some(excess) = round_trip.checked_sub(threshold) else { return false };
-        let is_above = |usual: f64| {
-            let queue_seconds = self.overload.compute_median_delay(id, now).unwrap_or(0.0).min(usual);
-            excess.as_secs_f64() > usual && round_trip.as_secs_f64() > usual + SPREAD_FACTOR * queue_seconds
-        };
-        self.round_trip_seconds.compute_median(id).is_some_and(is_above)
+        self.round_trip_seconds.compute_median(id).is_some_and(|usual| excess.as_secs_f64() > usual)
     }
 
     /// Adds a round trip to the baseline, unless the node's breaker is open. Such pings would soon be all of it.
@@ -262,9 +255,7 @@ impl Health {
         let threshold = self.late_threshold / if is_queue_draining { RECOVERY_DIVISOR } else { 1 };
         // A pong waits behind the payload of a node that announces a backlog. Its link statement shows whether it is slow.
         let wait = if self.is_closed(id) { self.get_wait(id) } else { Duration::ZERO };
-        if self.is_late(id, round_trip.saturating_sub(wait), threshold, now)
-            && !self.overload.is_overloaded(now)
-        {
+        if self.is_late(id, round_trip.saturating_sub(wait), threshold) && !self.overload.is_overloaded(now) {
             Verdict::Late
         } else {
             Verdict::Passed
@@ -317,24 +308,6 @@ mod tests {
         {
             health.record_reply(IDS[0], round_trip, wait, &mut Timers::default(), START);
             assert_eq!(health.judge_ping(IDS[0], round_trip, Duration::ZERO, START), expected);
-        }
-    }
-
-    #[test]
-    fn reply_is_late_only_beyond_the_spread_of_a_common_queue_delay() {
-        let usual = Duration::from_millis(100);
-        for (queue_delay, factor, is_late) in [(usual, 3, false), (usual, 5, true), (Duration::ZERO, 2, true)]
-        {
-            let (mut health, mut timers) = (create_health(), Timers::default());
-            for id in (1..8).map(NodeId) {
-                health.add_node(id);
-                health.record_delay(id, queue_delay, START);
-                health.record_round_trip(id, usual, START);
-            }
-            health.record_reply(IDS[0], usual * factor, Duration::ZERO, &mut timers, START);
-            let verdict = health.judge_ping(IDS[0], usual * factor, usual - queue_delay, START);
-            let has_ping = timers.poll_timeout().is_some();
-            assert_eq!([has_ping, verdict == Verdict::Late], [is_late; 2], "{queue_delay:?}, {factor} times");
         }
     }
 

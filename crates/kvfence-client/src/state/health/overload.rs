@@ -39,12 +39,6 @@ impl OverloadDetector {
         self.delay_seconds.record_cost(node, delay.as_secs_f64(), now);
     }
 
-    /// Returns the median of the other nodes' last delays in seconds, if those are enough to show a common cause.
-    pub(super) fn compute_median_delay(&self, node: NodeId, now: Timestamp) -> Option<f64> {
-        let count = self.delay_seconds.iter_recent_costs(MAX_DELAY_AGE, now).count();
-        self.delay_seconds.compute_median(node).filter(|_| count > MIN_DELAYED_COUNT)
-    }
-
     /// Records that the node has been silent for the stall timeout.
     pub(super) fn record_stall(&mut self, node: NodeId, now: Timestamp) {
         self.stalls.retain(|&(other, _)| other != node);
