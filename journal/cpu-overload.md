@@ -3,7 +3,7 @@
 ## Problem
 
 5% above its highest load on `tellwick`, with full CPUs, release 0.4.0 had a hit rate of 0.73 to 0.80, and 36 to 59% of its writes succeeded. One run at twice the capacity collapsed to 0.03.
-The targets were hits a second within 3% of their peak up to twice that load, also after a sudden step, and 95% of the writes at 1.1 times. **The collapse is gone, and both targets are missed.**
+The targets were hits a second within 3% of their peak up to twice that load, also after a sudden step, and 95% of the writes at 1.1 times. **The main cause is fixed, and both targets are still missed.**
 
 ## Method
 
@@ -26,12 +26,47 @@ All three kinds of extra work grow with the time that calls wait, and make them 
 
 1. **Progress exchanges.** A lack of CPU time lowers a client's measured rate, so each call counted as a [long transfer](shared-link.md). The client then woke twice and read and wrote a file every 2 ms, which took 19% of all CPU time in a profile.
    Shards need equal progress only at their deadline, so the interval is now a 32nd of the remaining time, and at least 2 ms.
-2. **Pings.** A reply was late at 40 ms above the other nodes' median. If the client lacks CPU time, its replies wait for 0 to 500 ms, so half were late and each cost a ping. A reply must now also exceed the median by three times the other nodes' queue delay.
-3. **Ticks** are now shared by the connections of a thread. That was a separate change, and the next table does not have it.
+2. **Pings.** A reply was late at 40 ms above the other nodes' median. If the client lacks CPU time, its replies wait for 0 to 500 ms, so half were late and each cost a ping. That is unchanged: [a fix](#a-threshold-that-grows-with-the-queue-delay) had another cost.
+3. **Ticks** are now shared by the connections of a thread. That was a separate change, and only some of the failed options below were measured with it.
 
 ## Results
 
-Thousands of hits a second in each step, with seeds 9201 to 9203. No hit was wrong.
+Thousands of hits a second, and the writes that succeed, in alternating steps with seed 9204. Nodes and clients share the cores. No hit was wrong.
+
+| Load | Exchanges every 2 ms | Now |
+|---|---|---|
+| 5 | 21.4 (0.09) | 26.2 (0.22) |
+| 5.5 | 23.0 (0.10), 31.0 (0.36) | 34.0 (0.88), 33.2 (1.00) |
+| 7 | 29.9 (0.11), 26.0 (0.06) | 40.4 (0.36), 31.3 (0.10) |
+| 11 | 28.8, 25.7 (under 0.01) | 35.1, 38.3 (at most 0.02) |
+
+While the machine was slower, steps at the loads 10 to 12 had 1 to 25 thousand before, and 21 to 34 after. One burst of 2 s to load 11 in three still fell to 5 thousand, and two in three before.
+
+In the simulation, where each node has a core and clients take no CPU time, hits a second keep rising: 6,800 at the capacity, 9,300 at 1.8 times and 11,700 at 2.7 times.
+`step_to_twice_the_capacity_keeps_the_hits_and_adds_little_work_to_each_call` checks that, and counts the exchanges.
+
+**Cost.** A shard sees its peers' progress up to 31 ms late while the deadline is far. In `links --engine-link 10MiB --divisor 4`, the shortest prefix of the shards is 0.94 to 0.99 of what the link carried in two runs, against 0.96 to 0.98 in one before.
+
+## What did not work
+
+Each row is on top of the longer interval.
+
+| Option | Result |
+|---|---|
+| A rejected reserve makes no reads serial | 24 against 27 thousand hits a second in six steps to twice the load. Two of the six recovered late, against one. |
+| Parallel calls after a rejection | In the simulation, half of the hits at 2.7 times the capacity. Serial calls cost a client only about 15% more CPU time. |
+| A number of parallel runs that each rejection halves, and that 16 replies raise by one | 5 to 18% more hits just above the capacity on shared cores, but 6 to 23% fewer with the nodes on one core |
+| Limits of 50 ms for reads and 30 ms for writes, instead of 20 and 5 | 2% more hits just above the capacity, and 40% fewer at twice that |
+| Limits of 60 ms, and no withheld reserves | In the simulation, 0.91 of the writes instead of 0.82 at 1.1 times the capacity, but 7% fewer hits and twice the latency at twice that |
+| No verdict on late replies for a second after any rejection | 4% more hits. Not kept, because clients would never avoid a single node that lacks CPU time. |
+| No client window | Half of the hits when the clients' CPUs are full |
+
+### A threshold that grows with the queue delay
+
+The commit "Judge a reply's lateness against the other nodes' queue delay" also required a late reply to exceed the median by three times that delay. It took the pings of clients with full CPUs from about 2,100 a second to 250,
+and added 5% to their hits, which is within the noise. But `overload_ends_prefixes_early_and_the_cluster_recovers` then had a p99 of 380 ms against its limit of 333, so the change was undone. Why was not examined.
+
+These runs, with seeds 9201 to 9203, have that change and the longer interval. They are the only ones in which just the nodes or just the clients lack CPU time, and neither change helps much there.
 
 | Full CPUs | Load | Before | Both changes | Writes that succeed: before; after |
 |---|---|---|---|---|
@@ -48,32 +83,10 @@ Thousands of hits a second in each step, with seeds 9201 to 9203. No hit was wro
 | | 3 | 10.3, 10.7 | 9.3, 9.6 | 0.06, 0.61; 0.35, 0.42 |
 | | 5 | 11.5, 11.6 | 10.3, 13.0 | 0.06, 0.28; 0.03, 0.05 |
 
-The gain on shared cores is that of the first change: with an interval of 100 ms alone, four pairs of steps went from 16 to 20 thousand to 26 to 33. The second one took the pings of clients with full CPUs from 1,800 to 2,200 a second to 210 to 320.
-It added 5% to their hits, which is within the noise. Neither helps where only the nodes lack CPU time.
-
-In the simulation, where each node has a core and clients take no CPU time, hits a second keep rising: 6,800 at the capacity, 9,300 at 1.8 times and 11,700 at 2.7 times.
-`step_to_twice_the_capacity_keeps_the_hits_and_adds_little_work_to_each_call` checks that, and counts the exchanges.
-
-**Cost.** A shard sees its peers' progress up to 31 ms late while the deadline is far. A slow node is avoided only beyond three times the others' queue delay, which matters once that is over 13 ms.
-
-## What did not work
-
-Each row is on top of the first change.
-
-| Option | Result |
-|---|---|
-| A rejected reserve makes no reads serial | 24 against 27 thousand hits a second in six steps to twice the load. Two of the six recovered late, against one. |
-| Parallel calls after a rejection | In the simulation, half of the hits at 2.7 times the capacity. Serial calls cost a client only about 15% more CPU time. |
-| A number of parallel runs that each rejection halves, and that 16 replies raise by one | 5 to 18% more hits just above the capacity on shared cores, but 6 to 23% fewer with the nodes on one core |
-| Limits of 50 ms for reads and 30 ms for writes, instead of 20 and 5 | 2% more hits just above the capacity, and 40% fewer at twice that |
-| Limits of 60 ms, and no withheld reserves | In the simulation, 0.91 of the writes instead of 0.82 at 1.1 times the capacity, but 7% fewer hits and twice the latency at twice that |
-| No verdict on late replies for a second after any rejection | 4% more hits. Not kept, because clients would never avoid a single node that lacks CPU time. |
-| No client window | Half of the hits when the clients' CPUs are full |
-
 ## What stands in the way
 
-- **Hits on shared cores are 6 to 25% below their peak.** The load generator and the keys take 22% of the CPU time at twice the capacity, against 11% at the peak. The clients' I/O threads take 45 to 49% instead of 34%, without a function that stands out.
-  In the first second of a step to twice the load, hits fall to 21 to 29 thousand from 29.
+- **Hits on shared cores are still up to 25% below their peak in some steps.** The load generator and the keys take 22% of the CPU time at twice the capacity, against 11% at the peak. The clients' I/O threads take 45 to 49% instead of 34%, without a function that stands out.
+  In the first second of a step to twice the load, hits fall to 21 to 29 thousand from about 29.
 - **Writes.** A node sheds them first, by design, and each cut restore is followed by a store of the rest of its prompt, which counts as failed although the nodes have those blocks. A request has 11 new blocks and a cut one about 50,
   so 95% allows only about 1 cut restore in 80. `nearly_all_writes_succeed_at_a_tenth_above_the_capacity` is the expected failure.
 - **Nothing sheds calls when only the clients lack CPU time.** Their calls then run to the deadline, and some are late.
