@@ -76,8 +76,8 @@ The window therefore has one estimate for idle time as before, and four more nam
 
 ## Still open
 
-- **Real pauses.** In the engine-link benchmark at a 256th of the size, a random process was stopped for 50 to 350 ms every 0.3 to 1.2 s. Without eight shards, 5 of 48 measurements were under 0.85 (0.69 at worst), against 1 of 48
-  before. That is one run each, of a debug and a release build, and the newer one also exchanges progress less often. The cause was not isolated. Without pauses, on busy cores, 1 of 132 was under 0.85, and 7 of 22 with eight shards.
+- **Real pauses.** In the engine-link benchmark at a 256th of the size, a random process was stopped for 50 to 350 ms every 0.3 to 1.2 s. Without eight shards, 7 of 144 measurements were under 0.85 (0.69 at worst), against 3 of 144
+  before (0.55). That is three runs each, of a debug and a release build, and the newer one also exchanges progress less often. The cause was not isolated. Without pauses, on busy cores, 1 of 132 was under 0.85, and 7 of 22 with eight shards.
   So `calls_that_the_engines_link_cuts_deliver_a_prefix_of_what_it_carried` keeps its median of three.
 - **A store beside a restore that fills the other direction.** Its replies wait behind the download. A simulated store of 0.55 s took 0.59 to 0.90 s, and now 0.59 to 0.81 s.
   `store_that_fits_its_timeout_is_complete_beside_a_restore_that_fills_the_other_direction` is the expected failure.

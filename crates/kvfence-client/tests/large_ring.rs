@@ -353,7 +353,7 @@ fn closed_client_keeps_nothing_of_a_call() {
 fn ended_store_leaves_the_queues_of_all_nodes_and_other_stores_stay() {
     let mut state = create_state_with_ring();
     let store = CallRequest { operation: Operation::Store, timeout: LONG_TIMEOUT, ..create_lookup(0) };
-    // The first store fills the window with one run, and the others wait.
+    // The first store fills the window with four runs, and the others wait.
     let ids = [(); 3].map(|()| state.handle_call(NOW, store.clone()));
     let mut list_reserves = |ended_ids: &[CallId], closed_connections: &[ConnectionId]| {
         ended_ids.iter().for_each(|&id| state.handle_call_end(NOW, id, Reason::Cancelled));
@@ -372,7 +372,7 @@ fn ended_store_leaves_the_queues_of_all_nodes_and_other_stores_stay() {
     };
     let (first, _) = list_reserves(&[], &[]);
     let (second, _) = list_reserves(&ids[..1], &first);
-    assert_eq!((first.len(), second.len()), (1, 1));
+    assert_eq!((first.len(), second.len()), (4, 4));
     assert_eq!(list_reserves(&ids[1..], &second), (Vec::new(), true));
 }
 
