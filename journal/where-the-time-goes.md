@@ -122,3 +122,8 @@ The median restore is 2.7 times its limit on nearly idle links, and the slowest 
   With real prefill times, waiting is usually cheaper. Reads [now wait](stall-wait.md) for a silent node.
 - **A node's estimate of its link is still low:** 0.17 GB/s on average, against 0.50 with iperf3. Three slow hosts look like a slow link.
 - These machines cannot carry the peak of 63 GB/s, and one machine with 32 cores [carries 52 to 54](cpu-limits.md). The full load at full size has not run anywhere.
+
+## The question for many machines, at 7c1b6325
+
+At a fifth of the load that their links carry, 12 nodes and 24 hosts of 0.4.0 had a p99 of about the whole timeout, and 1.1 to 1.8 times memcached's. One machine does not show that.
+Which connection or machine do the slowest 1% wait for? The same 36 machines answer that, with a build that logs each get and block. Then 148 machines run the main job at full size, before and after the changes.
