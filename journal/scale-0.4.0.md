@@ -98,3 +98,8 @@ Whether the retry delay causes that was not examined. Neither replay had a late 
 | 2 MiB | 3.85 | 4.34 | 4.82 | 5.37 |
 
 In `kvfence-bench scale --nodes 480`, the last of 400 idle clients learned of each of three joins after 2.9 to 3.6 s. 0.2.0 had at most 1.1 s. Its clients had all their connections at once, and these had under a tenth.
+
+## The question at 7c1b6325
+
+The second run had 60% more cores than the first. Do the first run's 360 cores now carry 4,000 clients on 480 nodes, and what breaks at twice that load?
+Do 48 nodes carry 120,000 lookups a second of `agents` from 800 clients, which need more than the 32 cores of one machine?
