@@ -127,3 +127,47 @@ The median restore is 2.7 times its limit on nearly idle links, and the slowest 
 
 At a fifth of the load that their links carry, 12 nodes and 24 hosts of 0.4.0 had a p99 of about the whole timeout, and 1.1 to 1.8 times memcached's. One machine does not show that.
 Which connection or machine do the slowest 1% wait for? The same 36 machines answer that, with a build that logs each get and block. Then 148 machines run the main job at full size, before and after the changes.
+
+## The main job on 148 machines, at 7c1b6325
+
+48 nodes with 4 cores and 13 GiB, and 100 hosts with 2 cores and 4 clients each, without host caches. The command is the one above, with seed 7301, and with `--backend memcached-async --connections 4` for memcached.
+Each cell is one run of 20 s with new clients, first all of kvfence and then all of memcached. A throwaway patch logged each grant, get, admission and block of each restore.
+
+**The links,** with plain TCP streams: one connection carries 0.18 GB/s (0.08 to 0.26), and a host with six carries 0.35. All hosts at once carry 32 GB/s, which is 0.67 for each node and 0.59 of the peak's hits.
+So a restore of 80 blocks needs 0.48 s, and one of 128 needs 0.77 s. The machines are virtual, differ in speed, and lose up to 2.4 cores to the hypervisor.
+
+| Phase | Limit | Half | 90% | Last, or slowest 1% | Hit rate | Where the time went, for the median node | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| 48 nodes start | 7.8 s, the fastest node | 10.4 s | 12.3 s | 13.8 s | | Not measured again | Not measured again |
+| Restores at 0.05 of the peak | 0.48 s; 0.77 s | 0.60 s | 1.05 s | 1.9 s | 0.83 | Not evaluated | **The client's window.** The node that finished last got its first get after 1.5 of 2.2 s. |
+| memcached | | 0.50 s | 0.90 s | 1.5 s | 0.84 | | |
+| At 0.15 | The same | 0.78 s | 1.7 s | 2.9 s | 0.83 | Sends for 24% of the time, computes on 5% of its cores in kvfence and 10% in the tunnel and the kernel, no disk. It waits for gets. | **One slow node:** 19 of the slowest 41 waited for it, at 130 ms a block. It also caused 15 of the 25 `overloaded` (3%). |
+| memcached | | 0.64 s | 1.5 s | 2.4 s | 0.86 | Sends for 25% | |
+| At 0.25 | The same | 0.98 s | 2.5 s | 4.6 s | 0.82 | Not evaluated | Another slow node: 26 of the slowest 67, and 62 of the 78 `overloaded` (6%). The window held back the last node's first get for 2.9 of 5.8 s. |
+| memcached | | 0.87 s | 2.3 s | 4.7 s | 0.86 | | |
+| At 0.35 | The same | 1.4 s | 2.9 s | 5.2 s | 0.71 | Sends for 52%, 8% of its cores in kvfence | 13 of the slowest 20 were on two hosts, one of which lost 1.2 of its 2 cores. 26% end as `overloaded`. |
+| memcached | | 4.2 s | 8.0 s | 9.0 s | 0.79 | Sends for 59%, with five times the retransmissions | The timeout |
+
+Three hosts had no request in the first run, and so stored no prompts. That lowers both hit rates there. No hit was wrong, and no call of kvfence was late.
+
+**The machines mostly waited,** for two estimates that were too low:
+
+- **A new client's rate.** It starts at 10 MB/s, which allows two blocks from one node. If that node is slow, the client measures only what its window let through, and the other nodes stay idle for 0.5 to 1.7 s.
+- **A node's rate.** Jitter shrinks its windows, the smaller windows lower its throughput, and its forecast then refuses gets that had seconds left.
+
+## What each window costs on 36 machines
+
+12 nodes with 4 cores and 24 hosts with 2: 96 clients, 300 prompts, blocks of 512 KiB, a timeout of 1 s, seed 7201. One connection carries 0.17 GB/s, a host 0.5 and a node 0.87, so a restore of 80 blocks needs 84 ms.
+Switches in the throwaway patch removed the windows. The runs of a row had the same requests, one after another.
+
+| p50, p99 in ms; restores that ended as `overloaded` | memcached | Unchanged | No window of the link and the hosts | No bound on the link's queue | Neither |
+|---|---|---|---|---|---|
+| 1,900 lookups a second, 399 restores | 86, 365 | 133, 705; 32 | | | 106, 414; 3 |
+| 3,000, 632 restores | 143, 627 | 124, 569; 5 | 123, 487; 9 | 133, 532; 11 | 112, 561; 0 |
+| 3,000, 612 restores | 90, 451 | 111, 383; 0 | 122, 594; 3 | 118, 414; 0 | 106, 358; 0 |
+
+Without the client's window, the median was up to 12% lower and the p99 no better. These clients made several calls each, and their blocks were small.
+At 5,600 lookups a second, memcached had a hit rate of 0.64 and a median of 893 ms, against 0.86 and 133 ms.
+
+**Runs that follow each other mostly measure which machine was disturbed.** So four systems then ran at the same time, with 800 lookups a second each, twice for 50 s.
+The p99 was 614 and 692 ms against memcached's 502 and 565, and 479 and 494 without the node's windows. Beside that other traffic, 3 and 6% of the restores ended as `node_suspected`, in episodes of up to 7 s in which many hosts avoided a node at once.
