@@ -103,3 +103,31 @@ In `kvfence-bench scale --nodes 480`, the last of 400 idle clients learned of ea
 
 The second run had 60% more cores than the first. Do the first run's 360 cores now carry 4,000 clients on 480 nodes, and what breaks at twice that load?
 Do 48 nodes carry 120,000 lookups a second of `agents` from 800 clients, which need more than the 32 cores of one machine?
+
+The machines were those of the first run in number and size: 80 with 2 cores for the nodes, and 50 with 4 for the clients. The store was the coordinator, on a further one. The command is the one above, with seed 7401. Each row is one run.
+
+| All clients start | Hit rate of each 5 s | Late calls; without a core |
+|---|---|---|
+| For the first time | 0.09, 0.48, 0.81, 0.84, 0.85, 0.85, 0.85, 0.86, 0.86, 0.86, 0.86, 0.86 | 193; 180 |
+| Again, 7 s after their exit | 0.05, 0.00, 0.01, 0.07, 0.19, 0.44, 0.61, 0.71, 0.75, 0.78 | 2,662; 2,209 |
+| Again, with twice the load | 0.03, 0.00, 0.00, 0.02, 0.05, 0.15, 0.39 | 4,351; 3,987 |
+
+No hit was wrong in 21 million, and no node lost its lease. **The overload is no longer permanent, but a restart takes over 50 s on these machines.** The coordinator used 0.06 cores.
+
+What breaks is the clients' I/O threads, each of which has 27 clients and opens 12,800 connections. In the first 20 s of the restart, the load generator used 2.2 to 2.5 of a machine's 4 cores, the hypervisor took 0.3 to 0.6, and the tunnel most of the rest.
+The nodes logged about 3,000 handshakes that a client had not finished within 5 s, and used 0.3 to 0.4 of their 2 cores themselves. Why the restart was worse than the first start was not isolated: its host caches were full.
+
+## Twice the rate of `agents`
+
+48 of those machines then ran one node each with 5 GiB and no disk, and the 50 others 16 clients each. **Blocks had 4 KiB, and no link was limited.**
+
+```sh
+kvfence-bench replay --workload agents --clients 800 --tenants 1000 --deadline 2s --block-bytes 4KiB --rate 120000 --duration 30s --prefill --warmup 0 --shard INDEX/50
+```
+
+| Lookups a second, seed | p50, p99 | Restores over 50 ms plus 1 ms a block | Writes that succeed | Hit rate |
+|---|---|---|---|---|
+| 60,000, 7403 | 7, 72 ms | 1.2% | All | 0.76 |
+| 120,000, 7402 | 7, 48 ms | 0.4% | All | 0.84 |
+
+No restore was cut, and no call was late. The hit rates are low because the nodes refused a part of the prefill as `overloaded`: 10% and 3% on the one machine that was examined. So the amplification of these runs means nothing.
