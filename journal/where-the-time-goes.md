@@ -171,3 +171,19 @@ At 5,600 lookups a second, memcached had a hit rate of 0.64 and a median of 893 
 
 **Runs that follow each other mostly measure which machine was disturbed.** So four systems then ran at the same time, with 800 lookups a second each, twice for 50 s.
 The p99 was 614 and 692 ms against memcached's 502 and 565, and 479 and 494 without the node's windows. Beside that other traffic, 3 and 6% of the restores ended as `node_suspected`, in episodes of up to 7 s in which many hosts avoided a node at once.
+
+## The same 36 sizes after the first changes, at 90deaa5c
+
+Other machines, with two slow nodes and two slow hosts; seed 7202. 7c1b6325, 90deaa5c and memcached ran at the same time, each with its own 1,000 lookups a second, three times for 50 s.
+90deaa5c has the gate on overloads, the node's windows for jitter and the adaptive stall timeout, but no change to the client's window.
+
+| | 7c1b6325 | 90deaa5c | memcached |
+|---|---|---|---|
+| p50, ms | 116, 140, 134 | 119, 119, 156 | 104, 142, 143 |
+| p99, ms | 1,012, 1,012, 1,008 | 840, 1,004, 745 | 918, 639, 754 |
+| Restores that ended as `overloaded` | 4, 2, 2 of 1,575 | 0, 1, 3 of 1,679 | |
+| As `node_suspected` | 1, 5, 82 | 0, 19, 1 | |
+| At their deadline | 10, 9, 5 | 3, 6, 1 | 10, 1, 2 blocks |
+| Alone at 5,600 lookups a second: hit rate, p50 | 0.80, 163 | 0.79, 153 | 0.70, 676 |
+
+In that last row, one slow node caused over 80% of the `overloaded` in both builds.
