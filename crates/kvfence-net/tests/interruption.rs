@@ -150,3 +150,20 @@ fn program_gets_its_own_faults_during_an_interruption_and_its_handler_afterwards
         assert_eq!(libc::signal(libc::SIGSEGV, libc::SIG_DFL), handler);
     }
 }
+
+/// Release 0.4.0 promised that the client installs no signal handler.
+#[test]
+#[should_panic(expected = "the interruption has replaced the handler of SIGSEGV")]
+fn interruption_installs_no_signal_handler() {
+    let _lock = start_test();
+    // SAFETY: the other tests, which need a handler, wait for the lock.
+    unsafe { libc::signal(libc::SIGSEGV, libc::SIG_DFL) };
+    let _interruption = interrupt_copies().unwrap();
+    // SAFETY: zeros are a valid `sigaction`, and a null action only reads the current one.
+    let handler = unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGSEGV, std::ptr::null(), &mut action);
+        action.sa_sigaction
+    };
+    assert_eq!(handler, libc::SIG_DFL, "the interruption has replaced the handler of SIGSEGV");
+}
