@@ -223,10 +223,10 @@ class SlotRing:
     def cancel(self, stream: int) -> None:
         """End the stream's calls and start no more. Its batches must still be received and released."""
 
-def compute_checksum(source: object, thread_count: int) -> int:
-    """Internal to the adapters: return a 64-bit checksum of `source`, as for `store`.
+def compute_checksums(source: object, thread_count: int) -> list[int]:
+    """Internal to the adapters: return a 64-bit checksum of each 16 MiB of each segment of `source`.
 
-    It depends on the division into segments, but not on `thread_count`, the most threads to use.
+    The result does not depend on `thread_count`, the most threads to use.
     """
 
 def is_finite(source: object, dtype: str) -> bool:

@@ -47,7 +47,7 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<regions::Regions>()?;
     module.add_class::<stream::SlotRing>()?;
     module.add_function(wrap_pyfunction!(finite::is_finite, module)?)?;
-    module.add_function(wrap_pyfunction!(scan::compute_checksum, module)?)?;
+    module.add_function(wrap_pyfunction!(scan::compute_checksums, module)?)?;
     process::register_fork_hooks(module)?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))
 }

@@ -19,15 +19,15 @@ pub(crate) fn run_scan<T: Send>(py: Python<'_>, byte_count: usize, scan: impl Fn
     if byte_count <= SHORT_SCAN_BYTES { scan() } else { py.detach(scan) }
 }
 
-/// Return a checksum of the bytes of `source` and of their division into segments.
+/// Return a checksum of each chunk of `source`. A CRC is linear, so changes of different chunks would cancel in a
+/// CRC of these checksums.
 #[pyfunction]
-pub(crate) fn compute_checksum(source: &Bound<'_, PyAny>, thread_count: usize) -> PyResult<u64> {
+pub(crate) fn compute_checksums(source: &Bound<'_, PyAny>, thread_count: usize) -> PyResult<Vec<u64>> {
     let segments = Segments::from_argument(source)?;
     let chunks = Vec::from_iter(segments.iterate_slices(0).flat_map(|slice| slice.chunks(SHORT_SCAN_BYTES)));
     let thread_count = thread_count.min(segments.byte_count.div_ceil(SHORT_SCAN_BYTES));
     Ok(run_scan(source.py(), segments.byte_count, || {
-        let bytes = hash_chunks(&chunks, thread_count).into_iter().flat_map(|(_, sum)| sum.to_le_bytes());
-        hash_chunk(&Vec::from_iter(bytes))
+        hash_chunks(&chunks, thread_count).into_iter().map(|(_, checksum)| checksum).collect()
     }))
 }
 

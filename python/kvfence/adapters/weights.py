@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 import torch
 
 import kvfence
-from kvfence._native import compute_checksum
+from kvfence._native import compute_checksums
 from kvfence.adapters.common import compute_digest, view_bytes
 
 _logger = logging.getLogger(__name__)
@@ -117,7 +117,7 @@ class WeightsGuard:
 
     def _read_samples(self) -> list[object]:
         return [
-            self._host_memory and compute_checksum(self._host_memory, torch.get_num_threads()),
+            self._host_memory and compute_checksums(self._host_memory, torch.get_num_threads()),
             # `torch.equal` would wake PyTorch's thread pool and compare one byte at a time.
             *(self._reduce_views(views).numpy(force=True).tobytes() for views in self._view_groups),
         ]

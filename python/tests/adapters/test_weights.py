@@ -13,7 +13,7 @@ pytest.importorskip("transformers")
 import torch
 from models import create_model
 
-from kvfence._native import compute_checksum
+from kvfence._native import compute_checksums
 from kvfence.adapters.transformers_model import ModelGuard
 from kvfence.adapters.weights import CHUNK_BYTES, WeightsGuard, compute_weights_digest
 
@@ -95,13 +95,22 @@ def test_guard_detects_a_write_to_inference_tensors() -> None:
 @pytest.mark.parametrize("thread_count", [1, 3])
 def test_checksum_covers_each_chunk_whatever_the_thread_count(thread_count: int) -> None:
     buffers = [bytearray(5), bytearray((40 << 20) + 1)]
-    checksums = [compute_checksum(buffers, 2)]
-    assert compute_checksum(buffers, thread_count) == checksums[0]
+    checksums = [compute_checksums(buffers, 2)]
+    assert compute_checksums(buffers, thread_count) == checksums[0]
     # Equal changes in two chunks must not cancel each other.
     for buffer_index, offset in [(0, 4), (1, 0), (1, 16 << 20), (1, -1)]:
         buffers[buffer_index][offset] = 1
-        checksums.append(compute_checksum(buffers, thread_count))
-    assert len(set(checksums)) == len(checksums)
+        checksums.append(compute_checksums(buffers, thread_count))
+    assert len(set(map(tuple, checksums))) == len(checksums)
+
+
+@pytest.mark.parametrize("distance", range(-4, 5))
+def test_guard_detects_equal_changes_of_two_tensors(distance: int) -> None:
+    model = torch.nn.ParameterList([torch.ones(64), torch.ones(64)])
+    guard = WeightsGuard(model)
+    model[0].data[10].neg_()
+    model[1].data[10 + distance].neg_()
+    assert guard.has_changed()
 
 
 def test_guard_lets_the_owner_resize_a_storage() -> None:
