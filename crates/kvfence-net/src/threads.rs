@@ -23,6 +23,8 @@ const THREAD_SIGNALS: [libc::c_int; 8] = [
 /// The kernel delivers a signal for the process to any thread that does not block it, so such a thread would defeat
 /// the program's `sigwait` or `signalfd`. Blocking `SIGPIPE` also makes a write to a closed socket only fail with
 /// `EPIPE`: `splice` and the `writev` under TLS have no `MSG_NOSIGNAL`.
+///
+/// It unblocks `SIGSEGV` and `SIGBUS`, because a blocked fault of an interrupted copy would end the process.
 pub(crate) fn block_signals() -> libc::sigset_t {
     let (mut signals, mut previous_mask) = (MaybeUninit::uninit(), MaybeUninit::zeroed());
     // SAFETY: `sigfillset` initializes `signals` before the other calls read it, and zeros are a valid mask.
@@ -30,6 +32,10 @@ pub(crate) fn block_signals() -> libc::sigset_t {
         libc::sigfillset(signals.as_mut_ptr());
         THREAD_SIGNALS.into_iter().for_each(|signal| _ = libc::sigdelset(signals.as_mut_ptr(), signal));
         libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), previous_mask.as_mut_ptr());
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::sigaddset(signals.as_mut_ptr(), libc::SIGSEGV);
+        libc::sigaddset(signals.as_mut_ptr(), libc::SIGBUS);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, signals.as_ptr(), std::ptr::null_mut());
         previous_mask.assume_init()
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::keys::BlockKey;
 use kvfence_net::revocable::{CopyPermit, REVOKED, enable_interruptions, interrupt_copies};
+use kvfence_net::run_with_blocked_signals;
 use rustix::mm::{MapFlags, ProtFlags, UserfaultfdFlags, mmap_anonymous, munmap, userfaultfd};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
@@ -113,7 +114,17 @@ fn owner_can_unmap_the_memory_while_the_copy_waits_in_a_page_fault() {
     unsafe { libc::signal(libc::SIGSEGV, libc::SIG_DFL) };
     std::thread::scope(|scope| {
         // SAFETY: the buffer is this thread's until the interruption.
-        let thread = scope.spawn(|| unsafe { write_ones(&CopyPermit::new(&flag), address, BUFFER_BYTES) });
+        let write = || unsafe { write_ones(&CopyPermit::new(&flag), address, BUFFER_BYTES) };
+        let thread = scope.spawn(move || {
+            // The client's threads may inherit the mask of a program that blocks all signals.
+            // SAFETY: `sigfillset` initializes `signals`.
+            unsafe {
+                let mut signals = std::mem::zeroed();
+                libc::sigfillset(&mut signals);
+                libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+            }
+            run_with_blocked_signals(write)
+        });
         rustix::io::read(&faults, &mut [0; 32]).unwrap();
         flag.store(REVOKED, Ordering::SeqCst);
         let _interruption = interrupt_copies().unwrap();
