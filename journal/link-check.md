@@ -76,7 +76,7 @@ Two experiments in the simulation were not kept:
 
 ## The proof on delays of 300 ms
 
-[The proof](bugs/limits-of-failover.md#no-client-can-wait-out-a-delay-of-300-ms) holds. Both of its runs have a timeout of 1 s and chains of about 100 blocks, so no rule on the timeout or the size separates them.
+[The proof](bugs/limits-of-failover.md#the-trade-off-at-a-pause-of-300-ms) holds. Both of its runs have a timeout of 1 s and chains of about 100 blocks, so no rule on the timeout or the size separates them.
 
 - The bound of 300 ms is a test's. The manual states the stall timeout of 200 ms, and a measured 258 ms.
 - Delays from 200 to 300 ms are not covered. Waiting for them is a choice of `stall_timeout`.

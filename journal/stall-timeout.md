@@ -47,5 +47,5 @@ These changes were not yet measured on separate machines.
 ## Costs
 
 - After a delay of over 50 ms, a node that really fails costs each client's first calls up to 800 ms instead of 200. A link that stays slow after another has recovered is avoided after up to 12 s instead of 3, and a very slow one after up to 3 s instead of 0.1.
-- Each client learns about silences by itself. Its first sudden pause after a quiet time [still ends a restore](bugs/limits-of-failover.md#no-client-can-wait-out-a-delay-of-300-ms).
+- Each client learns about silences by itself. Its first sudden pause after a quiet time [still ends a restore](bugs/limits-of-failover.md#the-trade-off-at-a-pause-of-300-ms).
 - The flow control has more constants, not fewer: seven were added and one removed. No existing rule became needless.

@@ -17,7 +17,7 @@ The stall timeout made two decisions at once: that the client avoids a node, and
 | **The breaker stays as it is. A read that finds no other copy waits for the node's ping, counted from the start of the silence.** | Chosen |
 
 The wait has two limits. A fifth of the remaining time gives 200 ms at the default timeout, so calls of 1 s behave as before. They must:
-[no client can wait out 300 ms](bugs/limits-of-failover.md#no-client-can-wait-out-a-delay-of-300-ms) and also end within 300 ms in a long pause.
+[no client can wait out 300 ms](bugs/limits-of-failover.md#the-trade-off-at-a-pause-of-300-ms) and also end within 300 ms in a long pause.
 The other limit is the time to compute the missing tokens. If that time is right, waiting costs at most twice the better choice. It also spares the miss at a prompt's end most waits.
 
 A node that answers again is asked by the reads that could have waited out its last stall, after the other candidates. A slow link, late pings or an overload end that.

@@ -16,6 +16,12 @@ Acknowledged payload now counts as progress, so a slow link that drains the sock
 
 ## A late node still delays stores with a maximum age
 
-A writer asks every candidate for the ages of its copies, also one that it avoids as late. Take two runs in which node N answers after 150 ms. In A it has no copy, and in B it has one that is about to expire.
-Before N's answer, the writer and all other nodes see the same in both. A commit before then gives the new copy an age of zero in both, so in B it outlives the maximum age.
-The wait is thus the price of that promise. It ends with N's answer, or after `stall_timeout`. This argument has not had an independent check.
+**Open.** A writer asks every candidate for the ages of its copies, also one that it avoids as late, and its commit waits for that answer or for `stall_timeout`.
+The expected failure is `avoided_node_delays_no_store_with_a_maximum_age`.
+
+The first claim was that this wait is the price of the maximum age. An independent review (a model) refuted it with two fixes, neither of which was built:
+
+| Fix | Cost |
+|---|---|
+| Skip an avoided node | The duplicate starts a new age until one copy is offered to the other's node. `docs/tenants.md` allows that, but `docs/guarantees.md` covers every copy that the writer reaches, so that promise would be weaker. |
+| Commit at once with a provisional age, and correct it within `stall_timeout` | A new message, and nodes expire blocks that much earlier |

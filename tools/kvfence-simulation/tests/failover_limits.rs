@@ -130,3 +130,33 @@ fn late_node_is_avoided_as_soon_in_a_ring_of_72_as_in_one_of_8() {
         "known issue: each of the ten late pings waits for the retry delay or a call"
     );
 }
+
+/// Returns the longest of 20 stores of a client that avoids one of three nodes for its delay of 100 ms.
+fn measure_store_beside_late_node(max_age: Option<Duration>) -> Duration {
+    let settings = Settings { client_count: 0, max_age, ..Settings::new(3) };
+    let mut cluster = Cluster::start(0, settings);
+    let world = &mut cluster.world;
+    let group = add_idle_client(world);
+    world.run_call(group, Operation::Store, derive_keys(0, 128));
+    let link = Link { delay: Duration::from_millis(50), ..settings.node_link };
+    world.inject_fault(Fault::SetLink(cluster.hosts[0], link));
+    world.run_call(group, Operation::Lookup, derive_keys(0, 128));
+    world.run_for(3 * SECOND);
+    assert!(world.take_event_counts().contains_key("breakers opened for slow nodes"));
+    (1..=20)
+        .map(|index| world.run_call(group, Operation::Store, derive_keys(index, 8)).latency)
+        .max()
+        .unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn avoided_node_delays_no_store_with_a_maximum_age() {
+    const MAX_LATENCY: Duration = Duration::from_millis(50);
+    let [control, latency] = [None, Some(HOUR)].map(measure_store_beside_late_node);
+    assert!(control <= MAX_LATENCY, "{control:?}");
+    assert!(
+        latency <= MAX_LATENCY,
+        "known issue: the commit waits for that node's ages; a store took {latency:?}"
+    );
+}

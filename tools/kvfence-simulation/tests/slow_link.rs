@@ -267,16 +267,22 @@ fn restore_outlasts_300_ms_at_250_kilobytes_per_second() {
     let fast_link = Settings::new(3).node_link;
     let (mut cluster, group) = start_filled_cluster(0, fast_link);
     let world = &mut cluster.world;
-    cluster
-        .hosts
-        .iter()
-        .for_each(|&host| world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.002))));
-    world.start_call_with(group, (Operation::Restore, derive_keys("v1", 0)), SECOND, false);
+    let (keys, counts) = (
+        derive_keys("v2", 0),
+        Vec::from_iter(cluster.hosts.iter().map(|&host| (host, world.count_blocks(host)))),
+    );
+    world.run_call(group, Operation::Store, keys.clone());
+    let (host, _) = counts.into_iter().find(|&(host, count)| world.count_blocks(host) > count).unwrap();
+    world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.002)));
+    world.start_call_with(group, (Operation::Restore, keys), SECOND, false);
     world.run_for(Duration::from_millis(300));
-    cluster.hosts.iter().for_each(|&host| world.inject_fault(Fault::SetLink(host, fast_link)));
+    world.inject_fault(Fault::SetLink(host, fast_link));
     world.run_for(SECOND);
     let record = world.get_records(group).last().unwrap();
-    assert!(!record.is_store && record.successful_blocks == 8, "{record:?}");
+    assert!(
+        !record.is_store && record.successful_blocks == 8 && record.latency.as_millis() >= 300,
+        "{record:?}"
+    );
 }
 
 /// See `journal/bugs/limits-of-failover.md`.

@@ -98,6 +98,7 @@ fn restore_outlasts_a_pause_or_a_cutoff_that_begins_within_its_transfer() {
     for (is_cut_off, delay_ms, fault_ms, opens_breaker) in [
         (false, 50, 800, true),
         (false, 200, 800, false),
+        (false, 200, 1050, true),
         (true, 50, 550, true),
         (true, 200, 550, false),
         (true, 200, 800, true),

@@ -111,6 +111,22 @@ fn limit_link(node: &TestNode) {
 }
 
 #[tokio::test]
+async fn a_sample_needs_no_limit_and_is_rejected_soon_after_another() {
+    let node = TestNode::start(2 * MIB).await;
+    let (mut client, request) = (node.connect().await, Request::Ping { payload_bytes: 1 });
+    let started_at = std::time::Instant::now();
+    client.send(&request, &[]).await;
+    assert_eq!(client.receive().await, Reply::Chunk);
+    client.0.receiver.receive_payload(|piece| assert_eq!(piece, [0])).await.unwrap();
+    assert!(matches!(client.receive().await, Reply::Pong { .. }));
+    tokio::time::sleep(Duration::from_millis(250)).await;
+    let reply = client.call(request).await;
+    // On a busy machine, the next interval may have begun.
+    let is_same_interval = started_at.elapsed() < Duration::from_millis(1500);
+    assert!(reply == Reply::Rejected(Rejection::Overloaded) || !is_same_interval, "{reply:?}");
+}
+
+#[tokio::test]
 async fn a_ping_gets_its_zeros_while_the_link_has_a_limit_and_its_pong_also_from_a_fenced_node() {
     let node = TestNode::start(2 * MIB).await;
     let mut client = node.connect().await;
