@@ -44,3 +44,10 @@ So restores cost the same, and stores up to a tenth more. Each I/O thread that h
 ## Open
 
 Other processors, Linux before 5.10 and glibc before 2.35 wait for the copy. arm64 has `rseq`, but no such machine was available to test its assembly.
+
+## Open
+
+Release 0.4.0 promised that the client installs no signal handler. The fix breaks that while an interrupted copy waits, and stays because late calls on busy CPUs were far more common (`interruption_installs_no_signal_handler`).
+
+An independent tester (a model) called `faulthandler.enable()` during an interruption. Later calls were late again (701 ms with a timeout of 150 ms), and an `munmap` in the same interruption ended the process.
+A second installation needs a second handler function, because the program's one may call the first. That was not built (`copies_are_interrupted_after_the_program_has_replaced_the_handler`).

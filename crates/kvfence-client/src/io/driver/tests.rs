@@ -124,6 +124,17 @@ fn stopped_copy_delays_no_call() {
     end.recv_timeout(LONG_TIMEOUT).unwrap();
 }
 
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn cancellation_of_all_calls_interrupts_a_stopped_copy() {
+    kvfence_net::revocable::enable_interruptions();
+    let fixture = Fixture::new();
+    let (context, _) = fixture.start_call(Operation::Restore, LONG_TIMEOUT);
+    let copy = context.memory.access.acquire().unwrap();
+    fixture.driver.cancel_calls_and_close();
+    assert!(copy.permit.is_revoked() && context.memory.access.is_released());
+}
+
 #[test]
 fn uninterruptible_copy_delays_only_its_own_call() {
     let fixture = Fixture::new();
