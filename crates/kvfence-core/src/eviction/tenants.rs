@@ -124,10 +124,6 @@ impl Tenants {
         self.records[index].timeline.compute_duration(divisor, now)
     }
 
-    pub fn count_blocks(&self, index: usize) -> usize {
-        self.records[index].block_count
-    }
-
     pub fn get_model_id(&self, index: usize) -> Option<ModelId> {
         self.records[index].model_id
     }

@@ -1,12 +1,9 @@
-//! A new block evicts no block that may precede it in its chain, without which it would be of no use. So a chain that
+//! A new block evicts no earlier block of its store call, without which it would be of no use. So a call that
 //! exceeds the memory or a quota keeps its leading blocks, in whichever order they were committed.
 
 use std::ops::Range;
 
-use super::{
-    BY_TENANT, BlockId, CLASS_QUEUE_COUNT, Entry, HitDensityPolicy, PutContext, Ranking, STORE_IDLE_DIVISOR,
-    saturate_position,
-};
+use super::{BY_TENANT, BlockId, Entry, HitDensityPolicy, PutContext, Ranking, saturate_position};
 
 impl Entry {
     /// Until their first use, a call's blocks have the time of its start.
@@ -25,7 +22,7 @@ impl<V> HitDensityPolicy<V> {
         Some(self.open_stores.get(context.store_id?)?.started_at)
     }
 
-    /// Returns `victim`, unless the store call of `context` has inserted it or may extend its chain. Then it returns the least
+    /// Returns `victim`, unless the store call of `context` has inserted it. Then it returns the least
     /// valuable other block near the fronts of the given queues, or else that call's deepest block, if that is deeper than
     /// the new block.
     pub(super) fn replace_own_victim(
@@ -37,31 +34,19 @@ impl<V> HitDensityPolicy<V> {
     ) -> Option<BlockId> {
         let (started_at, position) = (self.find_store_start(context), saturate_position(context.position));
         let store_age = started_at.map_or(0, |time| self.compute_age(time));
-        let tenant_index = (family == BY_TENANT).then_some(queue_indexes.start / CLASS_QUEUE_COUNT);
-        // No request names a slice's earlier runs. They were used just before the call, and are at risk only if they can be all
-        // of the blocks.
-        let block_count = tenant_index.map_or(self.queues.len(), |index| self.tenants.count_blocks(index));
-        let max_prefix_age = (block_count <= position.into())
-            .then(|| store_age.saturating_add(self.compute_duration(tenant_index, STORE_IDLE_DIVISOR)));
-        let may_be_prefix = |entry: &Entry| {
-            max_prefix_age.is_some_and(|max_age| self.compute_age(entry.last_used_at) <= max_age)
-                && entry.last_use_kind.is_some()
-                && entry.position < position
-        };
         let (_, (entry, _)) = self.queues.get(victim)?;
-        if !entry.is_from_store(started_at) && !may_be_prefix(entry) {
+        if !entry.is_from_store(started_at) {
             return Some(victim);
         }
         // Concurrent calls would put holes into each other's chains.
         let is_spared = |entry: &Entry| {
-            may_be_prefix(entry)
-                || entry.last_use_kind.is_none() && self.compute_age(entry.last_used_at) <= store_age
+            entry.last_use_kind.is_none() && self.compute_age(entry.last_used_at) <= store_age
         };
         let queues = queue_indexes.map(|queue_index| self.queues.iterate_front(family, queue_index));
         let other_blocks =
             queues.clone().filter_map(|mut blocks| blocks.find(|(_, entry)| !is_spared(entry)));
         // A call may take all of its tenant's quota, but of the node's memory only what the ranking gives it.
-        if (tenant_index.is_some() || !entry.is_from_store(started_at))
+        if family == BY_TENANT
             && let Some((id, _)) = other_blocks.min_by_key(|(_, entry)| ranking.compute_rank(entry))
         {
             return Some(id);

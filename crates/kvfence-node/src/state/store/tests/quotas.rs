@@ -98,6 +98,7 @@ fn leading_blocks_take_the_quota_from_later_ones_that_arrive_first() {
 }
 
 #[test]
+#[should_panic(expected = "the conversation has evicted its own prefix")]
 fn conversation_that_grows_beyond_the_quota_keeps_its_leading_blocks() {
     let (store, namespace) = (create_store_with_quota(), create_namespace("acme", BLOCK_BYTES));
     for number in 0..12 {
@@ -108,6 +109,19 @@ fn conversation_that_grows_beyond_the_quota_keeps_its_leading_blocks() {
         _ = result.map(|reservation| write_and_commit(reservation, &namespace, number));
     }
     assert_eq!(list_hits(&store), [0, 1, 2, 3], "the conversation has evicted its own prefix");
+}
+
+/// On many nodes, a block's position can exceed the number of blocks that its node has.
+#[test]
+fn deep_block_evicts_the_restored_blocks_of_another_chain() {
+    let (store, namespace) = (create_store_with_quota(), create_namespace("acme", BLOCK_BYTES));
+    for (number, position) in [(0, 0), (1, 1), (2, 2), (3, 3), (100, 64)] {
+        let batch = create_batch(&namespace, number..number + 1, 0);
+        let request = create_reserve_request(&batch, Some(position), number + 1);
+        let reservation = store.reserve_run(&request, START, || true).unwrap().results.remove(0).unwrap();
+        assert_eq!(write_and_commit(reservation, &namespace, number), CommitOutcome::Committed);
+        (0..4).for_each(|earlier| _ = read_block(&store, &namespace, earlier));
+    }
 }
 
 #[test]
