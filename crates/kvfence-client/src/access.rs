@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use kvfence_net::revocable::{CopyPermit, Interruption, REVOKED, interrupt_copies};
 use rustix::thread::futex;
 
-use crate::io::EventTime;
+use crate::event_time::EventTime;
 use crate::sync::Mutex;
 
 /// The remaining guards no longer access the memory.

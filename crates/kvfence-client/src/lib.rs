@@ -30,6 +30,7 @@ mod client;
 #[cfg(feature = "clap")]
 mod cluster_options;
 mod config;
+mod event_time;
 mod io;
 mod log;
 mod memory;

@@ -7,7 +7,10 @@
 use kvfence_core::checksum::BlockHasher;
 
 #[cfg(target_arch = "x86_64")]
-use crate::{fold::Kernel, revocable::CopyPermit};
+use crate::fold::Kernel;
+#[cfg(all(target_arch = "x86_64", not(miri)))]
+use crate::fold::{Direction, Transfer};
+use crate::revocable::CopyPermit;
 
 /// Copies `source` to `destination`, which the CPU will not read again soon.
 ///
@@ -49,8 +52,49 @@ pub fn hash_bytes(source: &[u8], hasher: &mut BlockHasher) {
     hasher.update(source);
 }
 
+impl CopyPermit<'_> {
+    /// Like [`copy_and_hash`] into the revocable `destination`.
+    ///
+    /// # Safety
+    /// As for [`Self::copy`].
+    pub unsafe fn write_and_hash(&self, destination: *mut u8, source: &[u8], hasher: &mut BlockHasher) {
+        #[cfg(all(target_arch = "x86_64", not(miri)))]
+        if let Some(kernel) = find_streaming_kernel(source.len()) {
+            let transfer =
+                Transfer { permit: self, direction: Direction::Write, destination, source: source.as_ptr() };
+            // SAFETY: the caller's contract.
+            return unsafe { kernel.copy_and_hash(transfer, source.len(), hasher) };
+        }
+        hasher.update(source);
+        // SAFETY: the caller's contract.
+        unsafe { self.copy(destination, source.as_ptr(), source.len()) };
+    }
+
+    /// Fills `destination` from the revocable `source`, and adds the copy to `hasher`.
+    ///
+    /// # Safety
+    /// As for [`Self::copy`].
+    pub unsafe fn read_and_hash(&self, destination: &mut [u8], source: *const u8, hasher: &mut BlockHasher) {
+        let byte_count = destination.len();
+        #[cfg(all(target_arch = "x86_64", not(miri)))]
+        if let Some(kernel) = find_streaming_kernel(byte_count) {
+            let transfer = Transfer {
+                permit: self,
+                direction: Direction::Read,
+                destination: destination.as_mut_ptr(),
+                source,
+            };
+            // SAFETY: the caller's contract.
+            return unsafe { kernel.copy_and_hash(transfer, byte_count, hasher) };
+        }
+        // SAFETY: the caller's contract.
+        unsafe { self.copy(destination.as_mut_ptr(), source, byte_count) };
+        hasher.update(destination);
+    }
+}
+
 #[cfg(target_arch = "x86_64")]
-pub(crate) fn find_streaming_kernel(byte_count: usize) -> Option<Kernel> {
+fn find_streaming_kernel(byte_count: usize) -> Option<Kernel> {
     (byte_count >= x86::MIN_STREAMING_BYTES).then(|| Kernel::list_supported().next())?
 }
 

@@ -8,7 +8,7 @@ use std::arch::x86_64::*;
 use kvfence_core::checksum::{BlockHasher, compute_fold_factors};
 
 use crate::revocable::CopyPermit;
-use crate::rseq::{GROUP_BYTES, copy_group};
+use crate::revocable::rseq::{GROUP_BYTES, copy_group};
 
 /// The alignment of a non-temporal store.
 const LINE_BYTES: usize = 64;

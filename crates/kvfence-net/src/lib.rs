@@ -11,8 +11,6 @@ pub mod descriptors;
 mod dial;
 mod error;
 #[cfg(target_arch = "x86_64")]
-mod fault_filter;
-#[cfg(target_arch = "x86_64")]
 mod fold;
 pub mod fork;
 mod handshake;
@@ -23,8 +21,6 @@ mod receiver;
 mod resolver;
 pub mod revocable;
 mod revocation;
-#[cfg(target_arch = "x86_64")]
-mod rseq;
 mod scratch;
 mod security;
 mod send_queue;

@@ -6,19 +6,14 @@
 //! Elsewhere, the owner must wait for the copy. `journal/bugs/preempted-copy.md` has the measurements.
 #![allow(unsafe_code, reason = "inline assembly, and copies through raw pointers")]
 
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod rseq;
+
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use kvfence_core::checksum::BlockHasher;
-
 #[cfg(all(target_arch = "x86_64", not(miri)))]
-pub use crate::rseq::{Interruption, enable_interruptions, interrupt_copies};
-
-#[cfg(all(target_arch = "x86_64", not(miri)))]
-use crate::{
-    copy::find_streaming_kernel,
-    fold::{Direction, Transfer},
-};
+pub use rseq::{Interruption, enable_interruptions, interrupt_copies};
 
 /// The bit of the owner's flag that ends all copies. The other bits are the owner's.
 pub const REVOKED: u32 = 1 << 31;
@@ -38,7 +33,7 @@ impl<'a> CopyPermit<'a> {
     pub fn new(flag: &'a AtomicU32) -> Self {
         #[cfg(all(target_arch = "x86_64", not(miri)))]
         // SAFETY: a `Cell` is not `Sync`, so the permit stays on this thread.
-        let kernel_slot = unsafe { crate::rseq::find_sequence_slot() };
+        let kernel_slot = unsafe { rseq::find_sequence_slot() };
         #[cfg(not(all(target_arch = "x86_64", not(miri))))]
         let kernel_slot = None;
         Self { flag, kernel_slot, private_slot: Cell::new(0) }
@@ -79,7 +74,7 @@ impl<'a> CopyPermit<'a> {
         #[cfg(all(target_arch = "x86_64", not(miri)))]
         // SAFETY: the caller's contract.
         unsafe {
-            crate::rseq::copy_bytes(self, destination, source, byte_count);
+            rseq::copy_bytes(self, destination, source, byte_count);
         }
         #[cfg(not(all(target_arch = "x86_64", not(miri))))]
         if !self.is_revoked() {
@@ -96,50 +91,11 @@ impl<'a> CopyPermit<'a> {
         // SAFETY: the caller's contract. An instruction that also writes takes one fault, and not first one for the load.
         unsafe {
             #[cfg(all(target_arch = "x86_64", not(miri)))]
-            crate::rseq::run_sequence!(self, ["or byte ptr [{address}], 0"], address = in(reg) address,);
+            rseq::run_sequence!(self, ["or byte ptr [{address}], 0"], address = in(reg) address,);
             #[cfg(not(all(target_arch = "x86_64", not(miri))))]
             std::sync::atomic::AtomicU8::from_ptr(address)
                 .fetch_or(std::hint::black_box(0), Ordering::Relaxed);
         }
-    }
-
-    /// Like [`crate::copy::copy_and_hash`] into the revocable `destination`.
-    ///
-    /// # Safety
-    /// As for [`Self::copy`].
-    pub unsafe fn write_and_hash(&self, destination: *mut u8, source: &[u8], hasher: &mut BlockHasher) {
-        #[cfg(all(target_arch = "x86_64", not(miri)))]
-        if let Some(kernel) = find_streaming_kernel(source.len()) {
-            let transfer =
-                Transfer { permit: self, direction: Direction::Write, destination, source: source.as_ptr() };
-            // SAFETY: the caller's contract.
-            return unsafe { kernel.copy_and_hash(transfer, source.len(), hasher) };
-        }
-        hasher.update(source);
-        // SAFETY: the caller's contract.
-        unsafe { self.copy(destination, source.as_ptr(), source.len()) };
-    }
-
-    /// Fills `destination` from the revocable `source`, and adds the copy to `hasher`.
-    ///
-    /// # Safety
-    /// As for [`Self::copy`].
-    pub unsafe fn read_and_hash(&self, destination: &mut [u8], source: *const u8, hasher: &mut BlockHasher) {
-        let byte_count = destination.len();
-        #[cfg(all(target_arch = "x86_64", not(miri)))]
-        if let Some(kernel) = find_streaming_kernel(byte_count) {
-            let transfer = Transfer {
-                permit: self,
-                direction: Direction::Read,
-                destination: destination.as_mut_ptr(),
-                source,
-            };
-            // SAFETY: the caller's contract.
-            return unsafe { kernel.copy_and_hash(transfer, byte_count, hasher) };
-        }
-        // SAFETY: the caller's contract.
-        unsafe { self.copy(destination.as_mut_ptr(), source, byte_count) };
-        hasher.update(destination);
     }
 }
 

@@ -2,12 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
 
 use super::call_context::CallContext;
 use crate::sync::Mutex;
+
+/// How long the state machine and the running copies have to end a call. After that the call gets its fallback outcome,
+/// which has only the settled blocks, and the copies are interrupted. The rest of the 50 ms after a deadline is for
+/// scheduling the caller's thread.
+pub(super) const END_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 struct Table {

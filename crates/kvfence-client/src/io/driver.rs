@@ -12,6 +12,7 @@ use tokio::task::AbortHandle;
 
 use super::cached::run_rechecks;
 use super::call_context::CallContext;
+use super::deadlines::END_TIMEOUT;
 use super::dispatcher::{Dispatcher, Input};
 use super::effects::{MAX_TIMEOUT, Resources};
 use super::events::{Event, EventSink};
@@ -26,10 +27,6 @@ use crate::sync::Mutex;
 
 /// A thread runs other threads' inputs this often in a row, and then returns to its own sockets.
 const MAX_FLUSH_ROUNDS: usize = 4;
-/// How long the state machine and the running copies have to end a call. After that the call gets its fallback outcome,
-/// which has only the settled blocks, and the copies are interrupted. The rest of the 50 ms after a deadline is for
-/// scheduling the caller's thread.
-pub(super) const END_TIMEOUT: Duration = Duration::from_millis(20);
 /// When an interruption that has failed is repeated.
 const INTERRUPT_INTERVAL: Duration = Duration::from_millis(2);
 /// How often a client with a token file compares the token's version. That reads no file.

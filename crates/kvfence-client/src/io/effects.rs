@@ -16,7 +16,7 @@ use super::commands::CommandQueue;
 use super::connection::ConnectionTask;
 use super::copy_queue::CopyQueue;
 use super::deadlines::Deadlines;
-use super::driver::END_TIMEOUT;
+use super::deadlines::END_TIMEOUT;
 use super::events::{EventSink, Followup};
 use super::progress_file::ProgressFile;
 use crate::admin::request_ring;

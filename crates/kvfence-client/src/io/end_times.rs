@@ -1,35 +1,12 @@
 //! When a call got its outcome, and when its memory was released, so that each late call has a measured cause.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
+
+use crate::event_time::EventTime;
 
 /// A call that returns more than this after its deadline is late.
 const TOLERANCE: Duration = Duration::from_millis(50);
-
-/// The first time at which any thread has recorded an event. No thread waits for another one.
-pub(crate) struct EventTime {
-    origin: Instant,
-    nanoseconds: AtomicU64,
-}
-
-impl Default for EventTime {
-    fn default() -> Self {
-        Self { origin: Instant::now(), nanoseconds: AtomicU64::new(u64::MAX) }
-    }
-}
-
-impl EventTime {
-    pub(crate) fn record(&self) {
-        if self.get().is_none() {
-            self.nanoseconds.fetch_min(self.origin.elapsed().as_nanos() as u64, Ordering::Relaxed);
-        }
-    }
-
-    pub(crate) fn get(&self) -> Option<Instant> {
-        let nanoseconds = self.nanoseconds.load(Ordering::Relaxed);
-        (nanoseconds != u64::MAX).then(|| self.origin + Duration::from_nanos(nanoseconds))
-    }
-}
 
 /// The times after a call's deadline. The first long step between them is the cause.
 #[derive(Debug)]

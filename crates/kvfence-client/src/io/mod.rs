@@ -23,7 +23,6 @@ mod ticks;
 
 pub(crate) use call_context::CallContext;
 pub(crate) use driver::Driver;
-pub(crate) use end_times::EventTime;
 
 /// For a caller's thread, whose own generator is inherited by a forked child, and destroyed before the exit handlers run.
 fn generate_random_id() -> u64 {

@@ -6,18 +6,20 @@ use std::time::Duration;
 use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Commit, Purpose, Request, ReservationId};
+use kvfence_core::message::{Commit, Request, ReservationId};
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::balance::CacheRule;
-use super::health::DELAY_FACTOR;
+pub use super::call_request::CallRequest;
+pub(super) use super::call_request::NodeId;
 use super::link_peers::ProgressReport;
-use crate::config::LookupMode;
-use crate::outcome::{Operation, Reason};
+use crate::outcome::Reason;
 use crate::state::LazyOutcome;
+
+/// A timeout is this many times the longest recent delay, up to as many times its minimum.
+pub(super) const DELAY_FACTOR: u32 = 4;
 
 /// The interval of [`Action::Watch`].
 pub const TICK: Duration = Duration::from_millis(10);
@@ -29,10 +31,6 @@ pub struct CallId(pub u64);
 /// Identifies a connection. No id is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
-
-/// Identifies one registration of a member. No id is used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct NodeId(pub(super) u64);
 
 /// The settings that decisions depend on.
 #[derive(Clone, Debug)]
@@ -73,35 +71,6 @@ impl Settings {
     /// Returns the silence after which a connection is replaced.
     pub(super) fn get_connection_timeout(&self) -> Duration {
         self.stall_timeout.saturating_mul(10)
-    }
-}
-
-/// The arguments of a call.
-#[derive(Clone, Debug)]
-pub struct CallRequest {
-    /// The kind of call.
-    pub operation: Operation,
-    /// The blocks. Actions refer to them by their index in this slice.
-    pub keys: KeyChain,
-    /// The time of the call's entry.
-    pub started_at: Timestamp,
-    /// The time from `started_at` to the deadline.
-    pub timeout: Duration,
-    /// Whether a read continues behind the first block that is not a hit.
-    pub allow_holes: bool,
-    /// What a lookup counts as. Other operations have the default.
-    pub lookup_mode: LookupMode,
-}
-
-impl CallRequest {
-    /// Returns the purpose of a read's probes, or `None` for a store.
-    pub(super) fn get_purpose(&self) -> Option<Purpose> {
-        match (self.operation, self.lookup_mode) {
-            (Operation::Store, _) => None,
-            (Operation::Restore, _) => Some(Purpose::Restore),
-            (Operation::Lookup, LookupMode::Recheck) => Some(Purpose::Recheck),
-            (Operation::Lookup, _) => Some(Purpose::Lookup),
-        }
     }
 }
 

@@ -11,7 +11,7 @@ use kvfence_core::ring::{Epoch, RunLayout};
 use kvfence_core::time::Timestamp;
 
 use super::action::{CallId, CallRequest, NodeId};
-use super::results::BlockResults;
+use super::results::{BlockResults, HORIZON_BLOCKS};
 use super::ring::View;
 use super::runs::Runs;
 use super::window::{Demand, NodeRoom, Transfer, Window};
@@ -19,8 +19,6 @@ use crate::outcome::{BlockSource, Reason, Status};
 
 /// A request is repeated at most this often after its connection or its node was lost.
 pub(super) const MAX_RETRY_COUNT: u8 = 3;
-/// A call works on at most this many blocks beyond its settled ones, and one event settles about as many at most.
-pub(super) const HORIZON_BLOCKS: usize = 4096;
 
 /// How many runs a call asks about at once. Unless it is parallel, it also asks a run's candidates one at a time.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use super::action::{CallId, CallRequest};
 use super::answers::Decision;
-use super::blocks::{Blocks, Concurrency, HORIZON_BLOCKS};
+use super::blocks::{Blocks, Concurrency};
 use super::context::{Context, Failure};
 use super::lazy_outcome::LazyOutcome;
 use super::pool::AwaitedBlocks;
 use super::restore::Restore;
 use super::results::BlockResults;
+use super::results::HORIZON_BLOCKS;
 use super::store::Store;
 use crate::outcome::{Operation, Reason};
 

@@ -10,9 +10,8 @@ use std::sync::{Arc, OnceLock};
 
 use kvfence_core::ring::Member;
 
-use super::blocks::HORIZON_BLOCKS;
-use super::results::{BlockResults, Snapshot};
-use super::ring::Owners;
+use super::owners::Owners;
+use super::results::{BlockResults, HORIZON_BLOCKS, Snapshot};
 use crate::outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Status};
 
 /// Dereferences to the [`Outcome`], which takes time for each block on the first use.

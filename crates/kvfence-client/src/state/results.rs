@@ -10,8 +10,11 @@ use kvfence_core::keys::KeyChain;
 use kvfence_core::limits::MAX_CHAIN_BLOCKS;
 use kvfence_core::ring::Member;
 
-use super::action::{CallRequest, NodeId};
+use super::call_request::{CallRequest, NodeId};
 use crate::outcome::{BlockSource, Operation, Reason, Status};
+
+/// A call works on at most this many blocks beyond its settled ones, and one event settles about as many at most.
+pub(super) const HORIZON_BLOCKS: usize = 4096;
 
 /// The width of a number of blocks.
 const COUNT_BITS: u32 = MAX_CHAIN_BLOCKS.ilog2() + 1;

@@ -27,9 +27,10 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::config::disk::DiskFile;
-use crate::io::drives::Devices;
 use crate::state::node::NodeState;
 use crate::state::retention::{CheckpointContent, DiskLoss, Import, RetainedRecords};
+
+pub(crate) type Devices = Vec<Arc<dyn Device>>;
 
 /// The longest time for which the checkpoint delays the exit.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(15);

@@ -16,7 +16,8 @@ use kvfence_net::clock::read_clock;
 use crate::arena::{Allocation, check_available_memory};
 use crate::config::disk::DiskOptions;
 use crate::io::checkpoint::Checkpoints;
-use crate::io::drives::{Devices, open_drives};
+use crate::io::checkpoint::Devices;
+use crate::io::drives::open_drives;
 use crate::state::node::NodeState;
 use crate::state::store::{CommittedBlock, MAINTENANCE_INTERVAL};
 

@@ -13,7 +13,7 @@ use kvfence_disk::shared_state::SharedState;
 use kvfence_disk::state::FileState;
 
 use crate::config::disk::DiskFile;
-use crate::io::checkpoint::{CheckpointFile, FoundCheckpoint};
+use crate::io::checkpoint::{CheckpointFile, Devices, FoundCheckpoint};
 
 /// The time for which a drive that hangs or fails to open delays the start. It comes into use when its file opens.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,7 +24,6 @@ const START_REOPEN_INTERVAL: Duration = Duration::from_millis(200);
 /// The time between the later attempts.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(crate) type Devices = Vec<Arc<dyn Device>>;
 /// A drive's index, and the result of one attempt to open its file.
 type OpenAttempt = (usize, Result<FoundCheckpoint, OpenError>);
 

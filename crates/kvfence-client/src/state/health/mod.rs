@@ -17,7 +17,6 @@ use kvfence_core::time::Timestamp;
 use links::Links;
 pub(super) use links::{REFERENCE_COUNT, compute_sample_time};
 use overload::OverloadDetector;
-pub(super) use peak_delay::DELAY_FACTOR;
 use peak_delay::{PeakDelay, compute_timeout};
 
 use super::action::{NodeId, Settings};

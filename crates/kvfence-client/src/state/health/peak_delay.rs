@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
-/// A timeout is this many times the longest recent delay, up to as many times its minimum.
-pub(in crate::state) const DELAY_FACTOR: u32 = 4;
+use crate::state::action::DELAY_FACTOR;
+
 /// An older delay no longer counts.
 const MAX_DELAY_AGE: Duration = Duration::from_secs(30);
 

@@ -6,5 +6,4 @@ mod view;
 
 pub(super) use discovery::{Discovery, DiscoveryEvent};
 pub(super) use history::RingHistory;
-pub(crate) use view::Owners;
 pub(super) use view::{View, ViewId};

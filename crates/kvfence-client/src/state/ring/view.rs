@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use kvfence_core::keys::BlockKey;
 use kvfence_core::location::{Placement, list_block_candidates, list_targets};
-use kvfence_core::rendezvous::Ranking;
-use kvfence_core::ring::{Epoch, Member, MemberState, Ring, RingVersion, RunLayout};
+use kvfence_core::ring::{Epoch, Member, MemberState, Ring, RingVersion};
 
 use crate::state::action::NodeId;
+use crate::state::owners::Owners;
 
 /// Changes whenever blocks may have other candidates. What nodes said under another id proves no miss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,26 +19,6 @@ pub(in crate::state) struct ViewId(u64);
 pub(in crate::state) struct RingChange {
     pub(in crate::state) added_nodes: Vec<(usize, NodeId)>,
     pub(in crate::state) removed_nodes: Vec<NodeId>,
-}
-
-/// The order of a ring's members. An outcome keeps it, to name the owners of the blocks that its call did not reach.
-#[derive(Default)]
-pub(crate) struct Owners {
-    pub(in crate::state) run_layout: RunLayout,
-    ranking: Ranking,
-    /// In the order of `Ring::members`.
-    members: Vec<Arc<Member>>,
-}
-
-impl Owners {
-    pub(crate) fn new(ring: &Ring, members: Vec<Arc<Member>>) -> Self {
-        Self { run_layout: ring.run_layout, ranking: Ranking::new(ring), members }
-    }
-
-    /// See [`View::find_owner`].
-    pub(in crate::state) fn find_owner(&self, key: &BlockKey) -> Option<&Arc<Member>> {
-        self.ranking.find_owner(key.to_short_hash()).map(|index| &self.members[index])
-    }
 }
 
 #[derive(Default)]

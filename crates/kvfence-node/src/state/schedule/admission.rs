@@ -11,8 +11,7 @@ use kvfence_core::time::Timestamp;
 
 use super::connections::MIN_LINK_HOST_COUNT;
 use super::dispatch::FULL_LINK_SHARE;
-use super::flow::{Flow, Transfer};
-use super::overload::Arrival;
+use super::flow::{Arrival, Flow, Transfer};
 use super::shares::{MOVE_TENANT, ShareId, Tenant};
 use super::state::Scheduler;
 use super::types::{ConnectionId, TransferId};

@@ -1,14 +1,25 @@
 //! One connection's queued transfers and unacknowledged payload.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
 use super::link_queue::{LinkQueue, QueuePosition};
-use super::overload::Arrival;
 use super::shares::{ShareId, Shares};
 use super::thread::Candidate;
 use super::types::{ConnectionId, Route, SendGrant, TransferId};
+
+/// The request of a queued get.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    pub(super) requested_at: Timestamp,
+    pub(super) timeout: Duration,
+    /// Whether its client had no other get on the node.
+    pub(super) is_first_get: bool,
+    /// `Overload::delivered_bytes` at `requested_at`.
+    pub(super) delivered_bytes: u64,
+}
 
 pub(super) struct Transfer {
     pub(super) id: TransferId,

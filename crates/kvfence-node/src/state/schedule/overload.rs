@@ -9,39 +9,16 @@ use std::time::Duration;
 use kvfence_core::message::OVERLOAD_WAIT_DIVISOR;
 use kvfence_core::time::Timestamp;
 
-use super::flow::Flow;
+use super::flow::{Arrival, Flow};
 use super::state::Scheduler;
 use super::types::ConnectionId;
 
 /// A check visits every queued get.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The request of a queued get.
-#[derive(Clone, Copy)]
-pub(super) struct Arrival {
-    pub(super) requested_at: Timestamp,
-    pub(super) timeout: Duration,
-    /// Whether its client had no other get on the node.
-    pub(super) is_first_get: bool,
-    /// [`Overload::delivered_bytes`] at `requested_at`.
-    pub(super) delivered_bytes: u64,
-}
-
-#[derive(Default)]
-pub(super) struct Overload {
-    /// The acknowledged payload without that of moves.
-    pub(super) delivered_bytes: u64,
-    is_active: bool,
-    /// The last check that found an overload, and how long that verdict lasts.
-    confirmation: (Timestamp, Duration),
-    /// The backlog at the first of the consecutive checks that found an old get.
-    initial_backlog_bytes: Option<u64>,
-    next_check_at: Timestamp,
-}
-
 #[derive(Clone, Copy)]
 struct Check {
-    /// The next value of [`Overload::initial_backlog_bytes`].
+    /// The next value of `Overload::initial_backlog_bytes`.
     initial_bytes: u64,
     /// How long the node counts as overloaded; `None` if the backlog shows no overload.
     duration: Option<Duration>,

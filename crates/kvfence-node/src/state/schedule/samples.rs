@@ -10,7 +10,7 @@ use kvfence_core::time::Timestamp;
 
 use super::connections::MIN_LINK_HOST_COUNT;
 use super::link_monitor::{TRIAL_DURATION, TRIAL_INTERVAL};
-use super::state::Scheduler;
+use super::state::{Samples, Scheduler};
 use super::types::ConnectionId;
 
 /// Samples begin only within this time of each [`TRIAL_INTERVAL`], so zeros leave the link idle for over half of it.
@@ -25,14 +25,6 @@ pub enum SampleDecision {
     Unneeded,
     /// It is too soon after the last samples.
     Refused,
-}
-
-/// The samples of the current interval.
-#[derive(Default)]
-pub(super) struct Samples {
-    started_at: Option<Timestamp>,
-    /// At most [`MIN_LINK_HOST_COUNT`].
-    hosts: Vec<IpAddr>,
 }
 
 impl Samples {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
@@ -11,9 +12,7 @@ use slab::Slab;
 use super::flow::Flow;
 use super::link_monitor::{Episode, LinkMonitor};
 use super::link_queue::LinkQueue;
-use super::overload::Overload;
 use super::path::Path;
-use super::samples::Samples;
 use super::shares::{ShareId, Shares};
 use super::thread::Thread;
 use super::types::{ConnectionId, TransferId};
@@ -150,4 +149,24 @@ impl Scheduler {
             self.update_paths(host_index, Path::remove_backlogged_host);
         }
     }
+}
+
+#[derive(Default)]
+pub(super) struct Overload {
+    /// The acknowledged payload without that of moves.
+    pub(super) delivered_bytes: u64,
+    pub(super) is_active: bool,
+    /// The last check that found an overload, and how long that verdict lasts.
+    pub(super) confirmation: (Timestamp, Duration),
+    /// The backlog at the first of the consecutive checks that found an old get.
+    pub(super) initial_backlog_bytes: Option<u64>,
+    pub(super) next_check_at: Timestamp,
+}
+
+/// The samples of the current interval.
+#[derive(Default)]
+pub(super) struct Samples {
+    pub(super) started_at: Option<Timestamp>,
+    /// At most `MIN_LINK_HOST_COUNT`.
+    pub(super) hosts: Vec<IpAddr>,
 }

@@ -19,12 +19,10 @@ use super::block::{BlockHandle, BlockName, CommittedBlock, create_commit};
 use super::claims::ClaimTable;
 use super::context::StoreContext;
 use super::disk_link::DiskLink;
+pub(super) use super::index::MAX_REMOVALS_PER_LOCK;
 use super::index::{Index, Usage};
 use super::ring_view::RingView;
 use crate::evidence::{Evidence, RemovalCause, RemovalCounts};
-
-/// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
-pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;
 
 /// A copy that a probe has found.
 #[derive(Clone, Copy, Debug)]

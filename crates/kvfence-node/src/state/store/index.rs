@@ -31,6 +31,9 @@ use crate::arena::{Arena, Evacuation, Extent, SharedPage};
 use crate::evidence::RemovalCause;
 use kvfence_core::location::Placement;
 
+/// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
+pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;
+
 /// The memory of one tenant, or of all, in arena bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Usage {

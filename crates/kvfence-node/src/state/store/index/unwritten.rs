@@ -5,8 +5,7 @@ use std::sync::Arc;
 use kvfence_core::eviction::{BlockId, PutContext};
 use kvfence_core::message::CommitId;
 
-use super::{CommittedBlock, DiskLink, Index};
-use crate::state::store::block_store::MAX_REMOVALS_PER_LOCK;
+use super::{CommittedBlock, DiskLink, Index, MAX_REMOVALS_PER_LOCK};
 use crate::state::store::disk_link::UNWRITTEN_SHARE_DIVISOR;
 
 impl Index {

@@ -90,9 +90,7 @@ extern "C" fn handle_fault(signal: c_int, info: *mut libc::siginfo_t, context: *
     // SAFETY: the kernel's arguments are valid, `flags` gives the type of `handler`, and all calls are async-signal-safe.
     unsafe {
         let is_fault = (*info).si_code > 0;
-        if is_fault && crate::rseq::is_revoked_sequence(&*context.cast())
-            || !is_fault && handler == libc::SIG_IGN
-        {
+        if is_fault && super::is_revoked_sequence(&*context.cast()) || !is_fault && handler == libc::SIG_IGN {
             return;
         }
         let is_fatal = matches!(handler, libc::SIG_DFL | libc::SIG_IGN);

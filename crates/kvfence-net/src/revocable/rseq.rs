@@ -2,12 +2,14 @@
 #![allow(unsafe_code, reason = "inline assembly, and glibc's registration with the kernel")]
 #![cfg_attr(miri, allow(dead_code, reason = "Miri cannot run assembly"))]
 
+mod fault_filter;
+
 use std::cell::Cell;
 use std::sync::atomic::{AtomicIsize, AtomicU32, Ordering};
 
 use rustix::thread::{MembarrierCommand, membarrier};
 
-use crate::fault_filter::FaultFilter;
+use self::fault_filter::FaultFilter;
 use crate::revocable::{CopyPermit, REVOKED};
 
 /// The bytes that one sequence copies with vector instructions.
@@ -41,7 +43,7 @@ macro_rules! run_sequence {
             revoked = const $crate::revocable::REVOKED as i32,
             $($operands)*
             in("r9") $permit.flag.as_ptr(),
-            in("r10") $crate::rseq::SEQUENCE_MARK,
+            in("r10") $crate::revocable::rseq::SEQUENCE_MARK,
             out("r11") _,
             options(nostack),
         )
@@ -51,7 +53,7 @@ macro_rules! run_sequence {
 /// Copies [`GROUP_BYTES`] in one sequence, with the instructions `$load` and `$store` on vectors of type `$vector`.
 macro_rules! copy_group {
     ($permit:expr, $destination:expr, $source:expr, $vector:ty, $class:ident, $load:literal, $store:literal) => {
-        $crate::rseq::run_sequence!(
+        $crate::revocable::rseq::run_sequence!(
             $permit,
             [
                 ".set .Loffset, 0",
@@ -61,7 +63,7 @@ macro_rules! copy_group {
                 ".set .Loffset, .Loffset + {vector_bytes}",
                 ".endr"
             ],
-            vector_count = const $crate::rseq::GROUP_BYTES / size_of::<$vector>(),
+            vector_count = const $crate::revocable::rseq::GROUP_BYTES / size_of::<$vector>(),
             vector_bytes = const size_of::<$vector>(),
             source = in(reg) $source,
             destination = in(reg) $destination,
