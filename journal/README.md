@@ -9,6 +9,9 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | Entry | Question |
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | How far is the main job from its limit, on one machine and on 148? |
+| [Wakeups](wakeups.md) | Where does a request's CPU time go, and what limits the ratios over memcached? |
+| [The cliff at the highest load](cpu-overload.md) | Why did hits fall when the CPUs were full? |
+| [When an estimate may end a read](overload-gate.md) | How does a node tell an overload from a burst or a wrong estimate? |
 | [Data path](data-path.md) | How do verified bytes get from a node to the caller at the lowest cost? |
 | [CPU limits](cpu-limits.md) | What limits restores and stores when the CPUs are full, and why do stores copy? |
 | [Client CPU](client-cpu.md) | How near is the client to the least CPU time for a block of 2 MiB? |
@@ -55,11 +58,13 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Client state machine](client-state-machine.md) | Why does one state machine make all of a client's decisions? |
 | [Block location](block-location.md) | Where does a client look for a block, and when is it a miss? |
 | [Chain order](chain-order.md) | How does a call that its deadline cuts keep a long prefix? |
+| [Queue time](queue-time.md) | How much does the client's window hold, also in its first call? |
 | [Shared link](shared-link.md) | How do the shards of an engine get equal prefixes on one link? |
 | [Other processes](other-processes.md) | Why were restores cut beside a stopped process, or one with a long timeout? |
 | [Sustained overload](sustained-overload.md) | Why did an overloaded link deliver almost no usable blocks? |
 | [Circuit breakers](circuit-breaker.md) | When does a client stop using a node, and where do its blocks go then? |
 | [Waiting for a stalled node](stall-wait.md) | How long does a read wait for a silent node whose blocks no other node has? |
+| [The stall timeout](stall-timeout.md) | How long does a client wait for a silent node after recent delays? |
 | [Link statements](link-statements.md) | How does a client learn that a node's link is slow, and who decides `overloaded`? |
 | [Client deadlines](client-deadlines.md) | How does a call end in time when other threads of the client are preempted or panic? |
 | [Client memory](client-memory.md) | Why did a client's resident memory grow while its heap was flat? |

@@ -305,3 +305,28 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [A vote prevented promises for the rest of an epoch](vote-outlives-silence.md)
 - [A waiting purge empties the engine's own cache](waiting-purge-evicts-state.md)
 - [A rank stores state from another rank's new weights](weight-update-of-another-rank.md)
+- [A program that blocks all signals was killed by an interrupted copy](blocked-fault-ends-the-process.md)
+- [Committed blocks were dropped before their write](committed-blocks-never-written.md)
+- [A long store or conversation kept the wrong blocks of its quota](conversation-evicts-its-prefix.md)
+- [Frequent store errors kept a crashed member lost](crashed-member-lost-between-store-errors.md)
+- [A drain lost its blocks in an outage of the store, or beside a member without it](drain-beside-old-rings.md)
+- [A drain kept a slow receiver beside an idle one](drain-keeps-slow-receiver.md)
+- [Progress exchanges sustained a lack of CPU time](exchanges-sustain-overload.md)
+- [Forecasts refused reads that fitted, and missed real overloads](forecast-refused-reads-that-fit.md)
+- [A get waited for the probes of hosts that were cut off](get-among-cut-off-hosts.md)
+- [Half of the ring dropped its blocks after a short outage](half-of-the-ring-after-a-short-outage.md)
+- [Jitter throttled a link that was mostly idle](jitter-throttled-links.md)
+- [An outage directly after a registration ends the joiner's epoch](joiner-in-an-outage-after-its-registration.md)
+- [One late reply cost a cut call most of its prefix](late-reply-inflates-the-window.md)
+- [One member that could not exchange blocks with a joiner stopped all joins](one-member-stops-joins.md)
+- [A client blamed nodes for a pause or a delay of its own link](own-link-pause-stalls-nodes.md)
+- [A preempted copy delayed its call](preempted-copy.md)
+- [The first call after a drop of the link's rate kept a fifth](prefix-after-a-rate-drop.md)
+- [A node dropped its blocks when its remover stopped in an outage](remover-stops-in-an-outage.md)
+- [One stall of the machine ended the search of `links`](search-ends-at-stall.md)
+- [A second SIGTERM lost the disk](second-signal-lost-the-disk.md)
+- [A client that only stores waited two deadlines on a paused node](store-waits-on-paused-node.md)
+- [Unfinished small writes refused a large block](unfinished-writes-blocked-compaction.md)
+- [An upgrade with reordered drives took them out of use](upgrade-with-reordered-drives.md)
+- [Two changed weights cancelled in the guard's checksum](weight-checksums-cancel.md)
+- [A call with a long timeout yielded too late, or for too long](yielding-by-a-rate-estimate.md)
