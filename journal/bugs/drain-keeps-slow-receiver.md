@@ -5,7 +5,7 @@
 **Cause.** Only a failed target was passed.
 
 **Fix.** An [overdue drain](drain-beside-old-rings.md) measures each receiver's receipts. The copies in memory that would miss 80% of the timeout at that rate go to their next target, whenever that has no other copy from memory waiting.
-An open offer has no rate, and the receiver may have most of it. It moves once half of the remaining time has passed without a receipt. Each copy moves once, and none while the drain needs the whole link of the sender.
+An open offer has no rate, and the receiver may have most of it. It moves once half of the remaining time has passed without a receipt, if [the sender's link has room](drain-duplicates-offers-on-its-own-link.md). Each copy moves once, and none while the drain needs the whole link of the sender.
 
 **Rejected without a run.** Treating the receiver as failed would give a large node's whole share to a small one that is idle only because its own share was small.
 

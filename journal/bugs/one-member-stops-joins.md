@@ -9,7 +9,7 @@
 | Side | Rule |
 |---|---|
 | Member | After 16 failed announcements, 30 s, it no longer waits for that joiner. It keeps the copies of which it is the second target, and gives the others to theirs. Readers find both. |
-| Joiner | It stays in `Transit` while more of its sources fail than have made an offer, or while no address check has arrived for 9 s. Later joiners do not wait for it. |
+| Joiner | It stays in `Transit` while more of its sources fail than have made an offer, or while [most of its successors](joiner-that-most-members-cannot-reach.md) have not reached it for 9 s. Later joiners do not wait for it. |
 
 **Cost.** Such a joiner is ready without that member's share, which moves after the repair. A joiner of 0.4.0 lacks its rule: without outbound connections, it becomes ready after about 35 s if all members have this release.
 

@@ -2,7 +2,7 @@
 
 **Found** in the project's own tests. One of two nodes got SIGTERM just before an outage of the store. The other could not replace it as its remover, and its lease ended when that one stopped. Any larger ring had the same fault once most of a node's removers had stopped.
 
-**Fix.** After a gap, a node also asks every 3 s for a promise of its whole outage limit. A remover grants that only if it is stopping, and has itself been without the store for a member timeout. The lease still advances by 5.5 s at a time.
+**Fix.** After a gap, a node also asks every 3 s for a promise of its whole outage limit. A remover grants that only if it is stopping, and has itself been without the store for a member timeout, or [the requester still is](drain-ends-member-on-promises.md). The lease still advances by 5.5 s at a time.
 The model already allows a remover to renew its promise forever, and a remover with a running promise leaves no vote in its tombstone.
 
 The message is the same, and 0.4.0 declines a promise of over 6 s.

@@ -19,7 +19,7 @@ pub(super) struct StepInputs {
     pub is_reachable: bool,
     /// Whether it has yet to import or discard the disk of an earlier epoch.
     pub is_importing: bool,
-    /// Whether it cannot get its blocks from most of the members that have some, or no member reaches it any more.
+    /// Whether it cannot get its blocks from most of the members that have some, or most of its address checkers no longer reach it.
     pub is_cut_off: bool,
     pub is_draining: bool,
 }

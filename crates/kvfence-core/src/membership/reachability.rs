@@ -147,8 +147,8 @@ pub(super) fn build_check(member: &Member, checker: u64, now: Timestamp) -> Peer
 pub(super) struct OwnAddress {
     /// The start of the time in which the node was running without overload, had the store and received no check.
     unchecked_since: Timestamp,
-    /// The last check, or the registration if that is later.
-    checked_at: Timestamp,
+    /// The time of the node's last registration.
+    registered_at: Timestamp,
     /// The last time that the node itself closed a connection which may have been a check.
     refused_at: Timestamp,
     /// The time of the next requests to further members, and their number since `unchecked_since`.
@@ -157,8 +157,9 @@ pub(super) struct OwnAddress {
     last_report: Option<AddressReport>,
     /// Set from the decision to leave until a check arrives.
     exclusion: Option<Exclusion>,
-    /// The incarnations whose checks have reached the node's last registration, up to [`MAX_MEMBER_COUNT`].
-    checkers: BTreeSet<u64>,
+    /// The incarnations whose checks have reached the node's last registration, up to [`MAX_MEMBER_COUNT`], each with
+    /// the time of its last check.
+    checkers: BTreeMap<u64, Timestamp>,
 }
 
 #[derive(Clone, Debug)]
@@ -179,28 +180,31 @@ impl OwnAddress {
 
     /// Forgets the checks of an earlier registration.
     pub fn clear_checkers(&mut self, now: Timestamp) {
-        self.checked_at = now;
+        self.registered_at = now;
         self.checkers.clear();
     }
 
     pub fn record_check(&mut self, checker: u64, now: Timestamp) {
         self.restart_timer(now);
-        self.checked_at = now;
         if self.checkers.len() >= MAX_MEMBER_COUNT {
             self.checkers.pop_first();
         }
-        self.checkers.insert(checker);
+        self.checkers.insert(checker, now);
     }
 
-    /// Whether the node has `successors`, and has had no check for [`SILENT_INTERVAL_COUNT`] of the longest intervals.
+    /// Whether more than half of `successors` have not reached the node for [`SILENT_INTERVAL_COUNT`] of the longest intervals.
     pub fn has_lost_checkers(&self, successors: &[Member], now: Timestamp) -> bool {
         let max_silence = Timing::default().address_check_interval() * SILENT_INTERVAL_COUNT;
-        !successors.is_empty() && now > self.checked_at + max_silence
+        let is_lost = |member: &&Member| {
+            now > *self.checkers.get(&member.epoch.incarnation).unwrap_or(&self.registered_at) + max_silence
+        };
+        successors.iter().filter(is_lost).count() * 2 > successors.len()
     }
 
     /// Whether more than half of `successors` have reached the node, or there are none.
     pub fn is_reached_by_most(&self, successors: &[Member]) -> bool {
-        let reached = successors.iter().filter(|member| self.checkers.contains(&member.epoch.incarnation));
+        let reached =
+            successors.iter().filter(|member| self.checkers.contains_key(&member.epoch.incarnation));
         successors.is_empty() || reached.count() * 2 > successors.len()
     }
 

@@ -20,6 +20,7 @@ mod tests;
 mod timers;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 pub use drain::{Drain, DrainEnd};
@@ -100,13 +101,15 @@ struct State {
 pub struct Handover {
     store: Arc<BlockStore>,
     counters: MoveCounters,
+    /// The payload bytes sent to receivers since the last [`Self::poll`].
+    sent_bytes: AtomicU64,
     state: Mutex<State>,
 }
 
 impl Handover {
     /// Creates the handover of an empty `store`.
     pub fn new(store: Arc<BlockStore>, counters: MoveCounters) -> Arc<Self> {
-        Arc::new(Self { store, counters, state: Mutex::default() })
+        Arc::new(Self { store, counters, sent_bytes: AtomicU64::new(0), state: Mutex::default() })
     }
 
     /// The epoch whose blocks it moves.
@@ -123,6 +126,7 @@ impl Handover {
         self.queue_replicas(now);
         let view = self.store.get_ring_view();
         let State { sender, receiver, timers, .. } = &mut *self.state.lock();
+        sender.record_sent_bytes(self.sent_bytes.swap(0, Ordering::Relaxed), now);
         sender.reroute_copies(timers, now);
         let announcements = sender.poll_announcements(timers, now).into_iter();
         let announcements =
@@ -203,8 +207,8 @@ impl Handover {
         let completed = state.sender.get_completed_view();
         let is_standby = [&*view, completed].map(|view| view.get_own_state() == Some(MemberState::Standby));
         // A joiner has completed a handover as `Standby` before it took blocks.
-        let is_current =
-            completed.targets_version() == view.targets_version() || completed.is_leaving(self.epoch());
+        let is_current = completed.targets_version() == view.targets_version()
+            || (completed.is_leaving(self.epoch()) && completed.stored_state() == Some(MemberState::Standby));
         Progress {
             member_state: view.stored_state(),
             is_standby: is_standby[0],
@@ -226,6 +230,11 @@ impl Handover {
     pub(crate) fn set_drain_overdue(&self, planned_end: Option<Timestamp>) {
         self.store.withdraw_node();
         self.state.lock().sender.set_drain_overdue(planned_end);
+    }
+
+    /// Records `byte_count` bytes of payload in the replies to a `MoveRequest::Get`.
+    pub(crate) fn record_sent_bytes(&self, byte_count: usize) {
+        self.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
     /// Returns the number of blocks that a drain would lose if it ended at `now`. It scans the memory.

@@ -16,7 +16,7 @@ impl Machine {
         let shares_outage = matches!(*request, PeerRequest::Promise { epoch, duration, .. }
         if match duration <= MAX_MEMBER_TIMEOUT {
             true => self.shares_outage(epoch.incarnation, duration, now),
-            false => self.stops_in_outage(duration, now),
+            false => self.stops_in_outage(epoch.incarnation, duration, now),
         });
         let process = &mut self.process;
         match *request {
@@ -91,8 +91,13 @@ impl Machine {
             || self.pending.as_ref().is_some_and(|(_, sent_at)| is_late_for_requester(*sent_at))
             // A slow store fails each node's heartbeats at other times.
             || self.store.resumed_at.is_some_and(|time| now < time + timing.member_timeout)
-            // An outage can last longer for the requester.
-            || self.get_view().zip(self.store.recovery_revision).is_some_and(|(view, revision)| view.monitor.is_silent_since(incarnation, revision))
+            || self.is_still_in_outage(incarnation, now)
+    }
+
+    /// Whether an outage that has ended for this node continues for the member with `incarnation`.
+    fn is_still_in_outage(&self, incarnation: u64, now: Timestamp) -> bool {
+        let recovery = self.get_view().zip(self.store.recovery_revision);
+        recovery.is_some_and(|(view, revision)| view.monitor.is_silent_since(incarnation, revision))
             || self.promises_to_half_of_ring(incarnation, now)
     }
 
@@ -112,9 +117,10 @@ impl Machine {
 
     /// Whether this node gives a promise of `duration` that outlasts its process. Without the store, the requester cannot
     /// replace it as a remover.
-    fn stops_in_outage(&self, duration: Duration, now: Timestamp) -> bool {
+    fn stops_in_outage(&self, incarnation: u64, duration: Duration, now: Timestamp) -> bool {
         self.process.goal != Goal::Serve
-            && now > self.process.heartbeat_at + self.process.config.timing.member_timeout
+            && (now > self.process.heartbeat_at + self.process.config.timing.member_timeout
+                || self.is_still_in_outage(incarnation, now))
             && self.get_view().is_some_and(|view| duration <= view.cache.get_settings().longest_outage_limit)
     }
 

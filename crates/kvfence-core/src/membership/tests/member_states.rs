@@ -135,6 +135,24 @@ fn joiner_stays_in_transit_while_its_pulls_fail_or_no_member_reaches_it() {
 }
 
 #[test]
+fn joiner_stays_in_transit_only_while_most_members_no_longer_reach_it() {
+    for (blocked_count, expected) in [(1, MemberState::Active), (2, MemberState::Transit)] {
+        let mut cluster = Cluster::default().start(3);
+        cluster.nodes[0].hands_over = false;
+        let joiner = cluster.add_node("joiner");
+        let get_state = |cluster: &Cluster| cluster.get_statistics(joiner).member_state;
+        cluster.wait_until(SECOND * 3, |cluster| get_state(cluster) == Some(MemberState::Transit));
+        cluster.nodes[..blocked_count].iter_mut().for_each(|node| node.reaches_peers = false);
+        cluster.run_for(SECOND * 30);
+        cluster.nodes[0].hands_over = true;
+        cluster.run_for(SECOND * 90);
+        assert_eq!(get_state(&cluster), Some(expected));
+        cluster.nodes.iter_mut().for_each(|node| node.reaches_peers = true);
+        cluster.wait_until_active(SECOND * 5);
+    }
+}
+
+#[test]
 fn drain_passes_through_transit_and_a_leave_serves_until_its_lease_ends() {
     let mut cluster = Cluster::default().start(3);
     cluster.access_machine(0).start_drain();

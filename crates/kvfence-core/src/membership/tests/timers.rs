@@ -54,6 +54,16 @@ fn store_errors_restart_the_removal_timers_and_late_results_do_not() {
 }
 
 #[test]
+fn vote_that_spans_store_errors_waits_for_three_member_timeouts() {
+    let (mut cluster, epoch) = start_strict_cluster(2);
+    for _ in 0..7 {
+        run_nodes(&mut cluster, &[1], 2500);
+        cluster.restore_store(&cluster.store.clone());
+    }
+    assert!(cluster.read_ring().contains_epoch(&epoch));
+}
+
+#[test]
 fn store_error_restarts_the_wait_for_a_predecessor() {
     let (mut cluster, _) = start_strict_cluster(1);
     let index = cluster.add_node("node-0");

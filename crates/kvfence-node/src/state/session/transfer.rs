@@ -140,6 +140,9 @@ impl Get {
             byte_count += end - start;
         }
         node.metrics().counters.sent_bytes.inc_by(byte_count as u64);
+        if self.get.is_move {
+            node.get_handover().inspect(|handover| handover.record_sent_bytes(byte_count));
+        }
         byte_count
     }
 

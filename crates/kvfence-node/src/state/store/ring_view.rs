@@ -53,7 +53,12 @@ impl RingView {
     pub(super) fn create_successor(&self, ring: Arc<Ring>, own_epoch: Epoch) -> Self {
         let stored_state =
             ring.members.iter().find(|member| member.epoch == own_epoch).map(|member| member.state);
-        Self { stored_state, ..self.derive_view(ring, own_epoch, self.is_withdrawn) }
+        let view = Self { stored_state, ..self.derive_view(ring, own_epoch, self.is_withdrawn) };
+        // The receipts from an outage can be old, and the ring does not yet show a receiver that has crashed since.
+        let is_confirmed = self.is_withdrawn
+            && stored_state == Some(MemberState::Standby)
+            && stored_state != self.stored_state;
+        Self { targets_version: view.targets_version + u64::from(is_confirmed), ..view }
     }
 
     /// Returns this view with the node as `Standby`, which it stays in all successors. Readers ask the node for the same

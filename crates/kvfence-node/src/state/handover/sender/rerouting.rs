@@ -1,14 +1,18 @@
 //! An overdue drain gives a copy to its next target if the receiver has an older ring, or is too slow.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
-use kvfence_core::ring::Epoch;
+use kvfence_core::ring::{Epoch, MemberState};
 use kvfence_core::time::Timestamp;
 
 use super::{ANNOUNCEMENT_INTERVAL, Destination, MAX_ENTRIES_PER_LOCK, Sender};
 use crate::state::handover::queue::Entry;
 use crate::state::handover::router::Plan;
 use crate::state::handover::timers::{Timer, TimerTable};
+
+/// The time constant of [`SendRate`]. It spans several gets, and the first burst into the sockets' buffers.
+const SEND_RATE_DECAY_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Rerouting {
@@ -18,6 +22,22 @@ pub(super) struct Rerouting {
     planned_end: Option<Timestamp>,
     /// The required entries that wait for [`Timer::Refusal`], each with its next receiver's index.
     pub(super) refused_entries: Vec<(Entry, Option<usize>)>,
+    send_rate: SendRate,
+}
+
+/// The bytes that a drain has sent to all receivers, with exponential decay.
+#[derive(Default)]
+struct SendRate {
+    recent_bytes: f64,
+    peak_bytes: f64,
+    updated_at: Timestamp,
+}
+
+impl SendRate {
+    /// Whether the link has carried twice the current rate of moves, so that it is not what delays them.
+    fn has_spare_capacity(&self) -> bool {
+        self.recent_bytes * 2.0 <= self.peak_bytes
+    }
 }
 
 /// One receiver's receipts for copies in memory.
@@ -54,10 +74,11 @@ impl Destination {
         self.queue.count_memory_entries().saturating_sub((entry_count as f64 * time_ratio) as usize)
     }
 
-    /// Moves the late copies for which `find_receiver` has a result to `plan`. It checks `max_count` queued ones at most.
+    /// Moves the late copies for which `find_receiver` has a result to `plan`. It checks `max_count` queued ones at most,
+    /// and the open offer only if the sender's link `has_spare_capacity`.
     fn take_late_entries(
         &mut self,
-        (planned_end, max_count): (Timestamp, usize),
+        (planned_end, max_count, has_spare_capacity): (Timestamp, usize, bool),
         mut find_receiver: impl FnMut(Entry) -> Option<usize>,
         plan: &mut Vec<(Entry, usize)>,
         now: Timestamp,
@@ -72,7 +93,8 @@ impl Destination {
         let late_entries = Vec::from(queue.split_off(queue.len() - late_count));
         queue.extend(split_entries(&late_entries));
         // The receiver may have most of its open offer, so that moves only once half of the time has had no receipt.
-        if now.duration_since(self.rate.progress_at) > planned_end.duration_since(now) {
+        // It also continues to pull that offer, so those blocks cross the sender's link twice.
+        if has_spare_capacity && now.duration_since(self.rate.progress_at) > planned_end.duration_since(now) {
             let kept = split_entries(self.list_offered_from_memory());
             if kept.len() < self.list_offered_from_memory().len() {
                 self.offer = None;
@@ -85,6 +107,16 @@ impl Destination {
 impl Sender {
     pub(in crate::state::handover) fn set_drain_overdue(&mut self, planned_end: Option<Timestamp>) {
         (self.rerouting.is_overdue, self.rerouting.planned_end) = (true, planned_end);
+    }
+
+    /// Records the `byte_count` bytes that receivers have pulled since the last call.
+    pub(in crate::state::handover) fn record_sent_bytes(&mut self, byte_count: u64, now: Timestamp) {
+        let rate = &mut self.rerouting.send_rate;
+        if self.router.view().get_own_state() == Some(MemberState::Standby) {
+            let decay = (-now.duration_since(rate.updated_at).div_duration_f64(SEND_RATE_DECAY_TIME)).exp();
+            rate.recent_bytes = rate.recent_bytes * decay + byte_count as f64;
+            (rate.peak_bytes, rate.updated_at) = (rate.peak_bytes.max(rate.recent_bytes), now);
+        }
     }
 
     /// Adds an entry of which `receiver` is no target to `plan`. After a second refusal it waits, because only a newer ring
@@ -150,7 +182,8 @@ impl Sender {
                 index.filter(|&index| !busy_epochs.contains(&router.view().members()[index].epoch))
             };
             let max_count = MAX_ENTRIES_PER_LOCK.div_ceil(busy_epochs.len());
-            destination.take_late_entries((planned_end, max_count), find_receiver, &mut entries, now);
+            let limits = (planned_end, max_count, self.rerouting.send_rate.has_spare_capacity());
+            destination.take_late_entries(limits, find_receiver, &mut entries, now);
         }
         entries
     }

@@ -180,8 +180,8 @@ impl Cluster {
             Some(Standby) if members.all(|node| node.ring.version.member_revision >= state_revision) => {
                 self.write_state(index, Some(Transit));
             }
-            // Address checks keep a node that no member reaches from becoming active.
-            Some(Transit) if !self.nodes[index].blocked_indexes.is_empty() => {}
+            // Address checks keep a node from becoming active while most of the other members cannot reach it.
+            Some(Transit) if self.nodes[index].blocked_indexes.len() * 2 >= self.ring.members.len() => {}
             Some(Transit) if self.get_progress(index).has_failed_sources => {}
             Some(Transit)
                 if members.all(|node| node.handover.get_handed_over_revision() >= state_revision) =>
@@ -454,6 +454,9 @@ impl Cluster {
         lease: Option<Lease>,
     ) {
         for (reply, payload) in replies {
+            self.nodes[exchange.address().parse::<usize>().unwrap()]
+                .handover
+                .record_sent_bytes(payload.len());
             exchange.handle_reply(1, reply);
             exchange.write_payload(&payload, self.now);
             exchange.finish_frame(&self.ring, lease, self.now);

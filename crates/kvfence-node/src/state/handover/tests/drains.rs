@@ -1,16 +1,17 @@
 //! A node leaves only once its blocks have receipts, or can get none.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::location::{Placement, list_targets};
-use kvfence_core::message::{CommitOutcome, ReserveRequest};
+use kvfence_core::message::{CommitOutcome, Reply, ReserveRequest};
 use kvfence_core::rendezvous::Ranking;
 use kvfence_core::ring::MemberState;
 
 use super::SECOND;
 use super::cluster::{BLOCK_COUNT, Cluster, get_placement};
-use crate::state::handover::{Drain, DrainEnd, POLL_INTERVAL};
+use crate::state::handover::{Drain, DrainEnd, Exchange, POLL_INTERVAL};
 use crate::state::store::NotReserved;
 use crate::test_support::{MIB, create_key, create_reserve_request};
 
@@ -141,6 +142,7 @@ fn drain_gives_its_blocks_to_the_targets_of_older_rings() {
             end == DrainEnd::Complete && (duration < 8 * SECOND) == has_store,
             "{end:?} after {duration:?}"
         );
+        assert!(has_store || duration == DRAIN_TIMEOUT, "{duration:?}");
         for (number, placement) in numbers {
             assert!(
                 list_targets(&ranking, placement)[1..].iter().any(|&index| cluster.has_block(index, number))
@@ -166,6 +168,57 @@ fn two_drains_without_the_store_offer_their_shared_blocks_at_a_bounded_rate_unti
     cluster.run_for(3 * SECOND);
     assert!((0..2).all(|index| cluster.get_progress(index).is_drained));
     assert_eq!(cluster.count_blocks(2), BLOCK_COUNT);
+}
+
+#[test]
+fn drain_offers_its_blocks_again_after_an_outage_in_which_a_receiver_has_crashed() {
+    let mut cluster = Cluster::with_blocks(4);
+    let numbers = Vec::from_iter((0..BLOCK_COUNT as u64).filter(|&number| cluster.has_block(0, number)));
+    cluster.nodes[0].handover.set_drain_overdue(None);
+    cluster.run_for(4 * SECOND);
+    assert!(cluster.get_progress(0).is_drained);
+    cluster.nodes[1].is_silent = true;
+    cluster.start_drain(0);
+    assert_eq!(finish_drain(&mut cluster, 0).0, DrainEnd::Complete);
+    assert!(numbers.into_iter().all(|number| (2..4).any(|index| cluster.has_block(index, number))));
+}
+
+#[test]
+fn drain_counts_no_lost_block_if_the_targets_change_after_an_outage() {
+    let mut cluster = Cluster::with_blocks(4);
+    cluster.nodes[0].handover.set_drain_overdue(None);
+    cluster.run_for(4 * SECOND);
+    (0..2).for_each(|index| cluster.start_drain(index));
+    cluster.poll_node(0).into_iter().for_each(|exchange| cluster.run_exchange(0, exchange));
+    assert_eq!(finish_drain(&mut cluster, 0).0, DrainEnd::Complete);
+    assert_eq!(cluster.nodes[0].handover.count_lost_blocks(cluster.now), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn each_run_has_a_target_while_two_nodes_drain_in_an_outage() {
+    let cluster = Cluster::new(3);
+    (0..2).for_each(|index| cluster.nodes[index].handover.set_drain_overdue(None));
+    for number in 0..100 {
+        let is_accepted = |index: usize| {
+            cluster.nodes[index].store.reserve(&cluster.namespace, &create_key(number), cluster.now).is_ok()
+        };
+        assert!(
+            cluster.list_targets(number).into_iter().any(is_accepted),
+            "known issue: both targets refuse"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn drain_keeps_its_blocks_beside_two_members_that_lack_a_purge_of_other_blocks() {
+    let mut cluster = Cluster::with_blocks(4);
+    (2..4).for_each(|index| cluster.nodes[index].is_cut_off = true);
+    (0..2).for_each(|index| assert_eq!(cluster.apply_purge(index, 1, Some("another version")), 0));
+    cluster.start_drain(0);
+    finish_drain(&mut cluster, 0);
+    assert_eq!(cluster.count_hits(&[0]), BLOCK_COUNT, "known issue: both targets postpone the offers");
 }
 
 #[test]
@@ -242,16 +295,72 @@ fn drain_sends_no_block_twice_while_its_own_link_is_the_limit() {
     assert!(count_losses_beside_slow_receiver(200, true) > 0);
 }
 
-fn count_losses_beside_slow_receiver(block_count: usize, is_link_reserved: bool) -> usize {
+/// The link carries 4 blocks in a second, so the drain needs about 41 of its 45 s.
+#[test]
+fn drain_that_fits_its_own_slow_link_is_complete() {
+    let (mut cluster, numbers) = start_drain_of_large_blocks([8, 1, 3], 160);
+    let (mut drain, mut pulls) = (Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now), VecDeque::new());
+    let end = loop {
+        if let Some(end) = drain.poll_end(true, cluster.get_progress(0), cluster.now) {
+            break end;
+        }
+        drain.expedite_moves(&cluster.nodes[0].handover, false, cluster.now);
+        cluster.poll_node(0).into_iter().for_each(|exchange| cluster.run_exchange(0, exchange));
+        for index in 1..3 {
+            pulls.extend(cluster.poll_node(index).into_iter().map(|pull| (index, pull, VecDeque::new())));
+        }
+        // The pulls take turns, and one block ends the step.
+        let mut has_sent_block = false;
+        while !has_sent_block && let Some((index, mut pull, mut replies)) = pulls.pop_front() {
+            has_sent_block = deliver_next_reply(&cluster, index, &mut pull, &mut replies);
+            match pull.is_finished() {
+                true => pull.finish(cluster.now),
+                false => pulls.push_back((index, pull, replies)),
+            }
+        }
+        cluster.now += SECOND / 4;
+    };
+    assert_eq!((count_missing_blocks(&cluster, numbers), end), (0, DrainEnd::Complete));
+}
+
+/// Returns three nodes with `weights`, and the numbers of the blocks on the first one, which drains.
+fn start_drain_of_large_blocks(weights: [u32; 3], block_count: usize) -> (Cluster, Vec<u64>) {
     let mut cluster = Cluster::new(0);
     (cluster.memory_bytes, cluster.namespace.block_bytes) = (96 * MIB, 128 << 10);
-    (0..3).for_each(|_| _ = cluster.add_node());
+    for weight in weights {
+        let index = cluster.add_node();
+        Arc::make_mut(&mut cluster.ring).members[index].weight = weight;
+    }
     cluster.run_for(SECOND);
     let numbers =
         Vec::from_iter((0..).filter(|&number| cluster.list_targets(number)[0] == 0).take(block_count));
     numbers.iter().for_each(|&number| cluster.put_block(0, number));
     assert_eq!(cluster.count_blocks(0), block_count);
     cluster.start_drain(0);
+    (cluster, numbers)
+}
+
+/// Delivers one reply to a `pull` of the node with `index`. Returns whether it had a payload.
+fn deliver_next_reply(
+    cluster: &Cluster,
+    index: usize,
+    pull: &mut Exchange,
+    replies: &mut VecDeque<(Reply, Vec<u8>)>,
+) -> bool {
+    if let Some(request) = replies.is_empty().then(|| pull.poll_request(cluster.now)).flatten() {
+        replies.extend(cluster.answer_request(pull, request));
+    }
+    let has_payload = replies.front().is_some_and(|(_, payload)| !payload.is_empty());
+    cluster.deliver_replies(pull, Vec::from_iter(replies.pop_front()), Some(cluster.get_lease(index)));
+    has_payload
+}
+
+fn count_missing_blocks(cluster: &Cluster, numbers: Vec<u64>) -> usize {
+    numbers.into_iter().filter(|&number| !(1..3).any(|index| cluster.has_block(index, number))).count()
+}
+
+fn count_losses_beside_slow_receiver(block_count: usize, is_link_reserved: bool) -> usize {
+    let (mut cluster, numbers) = start_drain_of_large_blocks([1; 3], block_count);
     let (deadline, mut slow_pulls) = (cluster.now + DRAIN_TIMEOUT, Vec::new());
     let drain = Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now);
     while cluster.now < deadline {
@@ -263,18 +372,13 @@ fn count_losses_beside_slow_receiver(block_count: usize, is_link_reserved: bool)
         // Each pull of node 1 gets one reply in a step.
         slow_pulls.extend(cluster.poll_node(1).into_iter().map(|pull| (pull, VecDeque::new())));
         for (pull, replies) in &mut slow_pulls {
-            if let Some(request) = replies.is_empty().then(|| pull.poll_request(cluster.now)).flatten() {
-                replies.extend(cluster.answer_request(pull, request));
-            }
-            cluster.deliver_replies(pull, Vec::from_iter(replies.pop_front()), Some(cluster.get_lease(1)));
+            deliver_next_reply(&cluster, 1, pull, replies);
         }
         slow_pulls
             .extract_if(.., |(pull, _)| pull.is_finished())
             .for_each(|(pull, _)| pull.finish(cluster.now));
         cluster.now += SECOND / 2;
     }
-    let lost_count =
-        numbers.into_iter().filter(|&number| !(1..3).any(|index| cluster.has_block(index, number))).count();
     assert!(cluster.count_blocks(1) > 0, "the slow receiver has made no progress");
-    lost_count
+    count_missing_blocks(&cluster, numbers)
 }

@@ -143,6 +143,30 @@ fn silent_member_delays_readiness_until_its_removal() {
     assert!(cluster.is_ready(joiner));
 }
 
+#[test]
+fn joiner_that_stops_waiting_for_a_silent_member_hides_no_block() {
+    let mut cluster = Cluster::with_blocks(3);
+    cluster.nodes[0].is_silent = true;
+    let joiner = cluster.add_node();
+    cluster.run_for(120 * SECOND);
+    assert!(cluster.is_ready(joiner));
+    assert_eq!(cluster.count_hits(&[]), BLOCK_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn second_joiner_becomes_ready_beside_a_member_that_cannot_exchange_blocks_with_either() {
+    let mut cluster = Cluster::with_blocks(4);
+    cluster.nodes[0].blocked_indexes = 4..6;
+    let is_ready = [(); 2].map(|()| {
+        let joiner = cluster.add_node();
+        cluster.run_for(60 * SECOND);
+        cluster.is_ready(joiner)
+    });
+    assert!(is_ready[0] && cluster.count_hits(&[]) == BLOCK_COUNT);
+    assert!(is_ready[1], "known issue: the member waits for copies of which both joiners are the targets");
+}
+
 /// With two joiners, the member is no target of some of its copies.
 #[test]
 fn joiners_become_ready_beside_a_member_that_cannot_exchange_blocks_with_one_of_them_and_hide_no_block() {
