@@ -53,21 +53,25 @@ fn half_of_the_ring_keeps_its_epochs_without_the_store_after_a_short_outage() {
     }
 }
 
+/// Each remover counts the silent nodes among only its 8 predecessors, so the result depends on which half it is.
 #[test]
-fn member_that_stays_in_an_outage_keeps_its_epoch_after_its_only_remover_has_left() {
-    let mut cluster = Cluster::default().start(2);
-    let epoch = cluster.nodes[1].lease.unwrap().epoch;
-    cluster.set_store_reachable(false);
-    cluster.run_for(SECOND * 9);
-    set_store_reachable(&mut cluster, 0..1, true);
-    cluster.run_for(SECOND * 3);
-    cluster.access_machine(0).start_leave();
-    cluster.wait_until(SECOND * 10, |cluster| cluster.nodes[0].machine.has_left());
-    cluster.nodes[0].is_running = false;
-    cluster.run_for(SECOND * 60);
-    cluster.set_store_reachable(true);
-    cluster.run_for(SECOND * 8);
-    assert_eq!(cluster.list_serving_epochs(), [epoch].into());
+#[should_panic(expected = "nodes of the half without the store have lost their epochs")]
+fn half_of_a_ring_of_over_nine_keeps_its_epochs_without_the_store_after_a_short_outage() {
+    let count_lost_epochs = |node_count: usize, outage: Duration| {
+        let mut cluster = Cluster::default().start(node_count);
+        let epochs = cluster.list_serving_epochs();
+        cluster.set_store_reachable(false);
+        cluster.run_for(outage);
+        (0..node_count).for_each(|index| cluster.nodes[index].reaches_store = index % 4 >= 2);
+        cluster.run_for(SECOND * 30);
+        epochs.difference(&cluster.list_serving_epochs()).count()
+    };
+    assert_eq!([count_lost_epochs(8, SECOND * 2), count_lost_epochs(24, SECOND * 7)], [0; 2]);
+    assert_eq!(
+        count_lost_epochs(24, SECOND * 2),
+        0,
+        "nodes of the half without the store have lost their epochs"
+    );
 }
 
 #[test]

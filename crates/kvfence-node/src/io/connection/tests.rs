@@ -492,6 +492,28 @@ async fn http_request_does_not_count_as_a_refused_peer() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the HTTPS health check counts as a refused peer")]
+async fn https_request_does_not_count_as_a_refused_peer() {
+    let client_hello = [
+        // The headers of the record and of the message, the version TLS 1.2, and the random value.
+        &b"\x16\x03\x01\x00\x4e\x01\x00\x00\x4a\x03\x03"[..],
+        &[7; 32],
+        // No session, one cipher suite, no compression, and the length of the extensions.
+        b"\x00\x00\x02\xc0\x2b\x01\x00\x00\x1f",
+        // One group, one signature scheme, and an ALPN protocol that no peer offers.
+        b"\x00\x0a\x00\x04\x00\x02\x00\x17",
+        b"\x00\x0d\x00\x04\x00\x02\x04\x03",
+        b"\x00\x10\x00\x0b\x00\x09\x08http/1.1",
+    ];
+    let node = TestNode::start(2 * MIB).await;
+    let mut stream = TcpStream::connect(&node.address).await.unwrap();
+    stream.write_all(&client_hello.concat()).await.unwrap();
+    _ = stream.read_to_end(&mut Vec::new()).await;
+    node.wait_until(|_| node.node.state().metrics().connections.get() == 0).await;
+    assert!(!node.node.take_refusal(), "the HTTPS health check counts as a refused peer");
+}
+
+#[tokio::test]
 async fn connections_are_bounded_and_notified_of_ring_changes() {
     let node = TestNode::start(2 * MIB).await;
     let mut clients = Vec::new();

@@ -11,6 +11,7 @@ use kvfence_core::ring::MemberState;
 
 use super::SECOND;
 use super::cluster::{BLOCK_COUNT, Cluster, get_placement};
+use super::disk_cluster::create_disk_config;
 use crate::state::handover::{Drain, DrainEnd, Exchange, POLL_INTERVAL};
 use crate::state::store::NotReserved;
 use crate::test_support::{MIB, create_key, create_reserve_request};
@@ -231,6 +232,35 @@ fn drain_without_a_working_target_ends_at_its_timeout() {
 }
 
 #[test]
+#[should_panic(expected = "the blocks of which both nodes are the targets are lost")]
+fn two_drains_in_one_outage_keep_the_blocks_of_which_both_nodes_are_the_targets() {
+    let count_hits_after_drains = |drain_count: usize| {
+        let mut cluster = Cluster::with_blocks(4);
+        // The store confirms no `Standby`, so all rings keep these nodes as targets until they have stopped.
+        let drain = Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now);
+        let deadline = cluster.now + DRAIN_TIMEOUT;
+        while cluster.now < deadline {
+            for node in &cluster.nodes[..drain_count] {
+                drain.expedite_moves(&node.handover, false, cluster.now);
+            }
+            cluster.run_for(POLL_INTERVAL);
+        }
+        let is_shared = |&number: &u64| cluster.list_targets(number).iter().all(|&index| index < drain_count);
+        let shared_count = (0..BLOCK_COUNT as u64).filter(is_shared).count();
+        (0..drain_count).for_each(|index| cluster.remove_node(index));
+        let hit_count = cluster.count_hits(&[]);
+        assert!(hit_count >= BLOCK_COUNT - shared_count, "a block with a remaining target is lost");
+        hit_count
+    };
+    assert_eq!(count_hits_after_drains(1), BLOCK_COUNT);
+    assert_eq!(
+        count_hits_after_drains(2),
+        BLOCK_COUNT,
+        "the blocks of which both nodes are the targets are lost"
+    );
+}
+
+#[test]
 fn member_that_leaves_after_an_empty_drain_causes_no_failed_exchange() {
     let mut cluster = Cluster::new(2);
     cluster.start_drain(0);
@@ -277,6 +307,53 @@ fn copy_that_the_receiver_already_has_takes_the_uses_of_the_drained_one() {
     });
     assert_eq!(found.history, expected.history);
     assert!(found.popularity > expected.popularity / 2, "{found:?}");
+}
+
+#[test]
+#[should_panic(expected = "the copies on the drive have kept their slow receiver")]
+fn drain_passes_a_slow_receiver_of_copies_that_are_only_on_a_drive() {
+    let count_losses = |is_evicted: bool, has_slow_link: bool| {
+        let mut cluster = Cluster::new(0);
+        (cluster.memory_bytes, cluster.namespace.block_bytes) = (96 * MIB, 128 << 10);
+        cluster.disk_config = Some(create_disk_config(1, 16_000));
+        (0..3).for_each(|_| _ = cluster.add_node());
+        cluster.run_for(SECOND);
+        let numbers = Vec::from_iter((0..).filter(|&number| cluster.list_targets(number)[0] == 0).take(300));
+        numbers.iter().for_each(|&number| cluster.put_block(0, number));
+        cluster.run_for(SECOND);
+        if is_evicted {
+            for &number in &numbers {
+                _ = cluster.nodes[0].store.evict_block(&cluster.namespace, &create_key(number));
+            }
+            assert_eq!(cluster.count_blocks(0), 0);
+        }
+        cluster.start_drain(0);
+        let (deadline, mut pulls) = (cluster.now + DRAIN_TIMEOUT, Vec::new());
+        let drain = Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now);
+        while cluster.now < deadline {
+            drain.expedite_moves(&cluster.nodes[0].handover, false, cluster.now);
+            for index in 0..3 {
+                cluster.run_disk_jobs(index);
+                for exchange in cluster.poll_node(index) {
+                    match index == 1 && has_slow_link {
+                        true => pulls.push((exchange, VecDeque::new())),
+                        false => cluster.run_exchange(index, exchange),
+                    }
+                }
+            }
+            for (pull, replies) in &mut pulls {
+                deliver_next_reply(&cluster, 1, pull, replies);
+            }
+            pulls
+                .extract_if(.., |(pull, _)| pull.is_finished())
+                .for_each(|(pull, _)| pull.finish(cluster.now));
+            cluster.now += SECOND / 2;
+        }
+        assert!(cluster.count_blocks(1) > 0, "the slow receiver has made no progress");
+        count_missing_blocks(&cluster, numbers)
+    };
+    assert_eq!([count_losses(false, true), count_losses(true, false)], [0; 2]);
+    assert_eq!(count_losses(true, true), 0, "the copies on the drive have kept their slow receiver");
 }
 
 #[test]
