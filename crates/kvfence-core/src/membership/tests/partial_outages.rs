@@ -53,6 +53,23 @@ fn half_of_the_ring_keeps_its_epochs_without_the_store_after_a_short_outage() {
     }
 }
 
+#[test]
+fn member_that_stays_in_an_outage_keeps_its_epoch_after_its_only_remover_has_left() {
+    let mut cluster = Cluster::default().start(2);
+    let epoch = cluster.nodes[1].lease.unwrap().epoch;
+    cluster.set_store_reachable(false);
+    cluster.run_for(SECOND * 9);
+    set_store_reachable(&mut cluster, 0..1, true);
+    cluster.run_for(SECOND * 3);
+    cluster.access_machine(0).start_leave();
+    cluster.wait_until(SECOND * 10, |cluster| cluster.nodes[0].machine.has_left());
+    cluster.nodes[0].is_running = false;
+    cluster.run_for(SECOND * 60);
+    cluster.set_store_reachable(true);
+    cluster.run_for(SECOND * 8);
+    assert_eq!(cluster.list_serving_epochs(), [epoch].into());
+}
+
 /// Each remover counts the silent nodes among only its 8 predecessors, so the result depends on which half it is.
 #[test]
 #[should_panic(expected = "nodes of the half without the store have lost their epochs")]
