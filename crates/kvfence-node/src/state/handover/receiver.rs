@@ -1,6 +1,6 @@
 //! The receiver's side: which members to pull from, and in which order.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use kvfence_core::message::moves::{Offer, Receipt};
@@ -21,6 +21,9 @@ const FAILURE_DELAY: Duration = Duration::from_secs(1);
 const MAX_FAILURE_COUNT: u32 = 3;
 /// A leaving member is asked for blocks at this interval, in case it cannot connect to this node.
 const DRAIN_PULL_INTERVAL: Duration = Duration::from_secs(5);
+/// After this time in `Transit`, a joiner needs answers from half of the active members. A member that cannot reach it
+/// announces nothing, and stops waiting for it after 30 s.
+const MAX_UNCHECKED_JOIN_DURATION: Duration = Duration::from_secs(10);
 
 /// A member that may have blocks for this node.
 struct Source {
@@ -32,6 +35,8 @@ struct Source {
     is_running: bool,
     /// Whether the member has announced blocks since the running pull began.
     is_announced: bool,
+    /// Whether a joiner only asks if the member has blocks for it. It takes them after an announcement.
+    is_probe: bool,
     backoff: Backoff,
     /// The pulls that have failed since the last offer.
     failure_count: u32,
@@ -47,6 +52,7 @@ impl Source {
             receipt: None,
             is_running: false,
             is_announced: false,
+            is_probe: false,
             backoff: Backoff::default(),
             failure_count: 0,
             damaged_commits: HashSet::new(),
@@ -60,8 +66,12 @@ pub(super) struct Receiver {
     sources: VecDeque<Source>,
     running_count: usize,
     has_disk_offer: bool,
-    /// The members that have made an offer while the node was joining.
+    /// The members that have answered the joining node, and have not failed since.
     answered_epochs: HashSet<Epoch>,
+    /// The first poll in `Transit`.
+    join_started_at: Option<Timestamp>,
+    /// Whether most active members have not answered within [`MAX_UNCHECKED_JOIN_DURATION`].
+    has_silent_majority: bool,
 }
 
 impl Receiver {
@@ -85,7 +95,7 @@ impl Receiver {
             self.sources.len() - 1
         });
         let source = &mut self.sources[index];
-        (source.pending_count, source.is_announced) = (block_count, true);
+        (source.pending_count, source.is_announced, source.is_probe) = (block_count, true, false);
         timers.stop(Timer::Pull(sender));
         match source.failure_count < MAX_FAILURE_COUNT {
             true => Ok(()),
@@ -101,9 +111,7 @@ impl Receiver {
         now: Timestamp,
     ) -> Vec<(Member, Option<Receipt>)> {
         self.sources.retain(|source| source.is_running || view.find_member(source.member.epoch).is_some());
-        if view.get_own_state() != Some(MemberState::Transit) {
-            self.answered_epochs.clear();
-        }
+        self.update_probes(view, now);
         if view.get_own_state() > Some(MemberState::Standby) {
             for &epoch in view.leaving_epochs() {
                 if self.find_index(epoch).is_none() {
@@ -123,8 +131,36 @@ impl Receiver {
         pulls
     }
 
-    /// Returns `false` if `sender` has only blocks that it cannot offer yet.
+    /// Probes the active members that have neither answered nor announced blocks, while those are the majority.
+    fn update_probes(&mut self, view: &RingView, now: Timestamp) {
+        let is_joining = view.get_own_state() == Some(MemberState::Transit);
+        self.join_started_at = is_joining.then(|| self.join_started_at.unwrap_or(now));
+        if !is_joining {
+            self.answered_epochs.clear();
+        }
+        let active_members = || view.members().iter().filter(|member| member.state == MemberState::Active);
+        let silent_members =
+            || active_members().filter(|member| !self.answered_epochs.contains(&member.epoch));
+        self.has_silent_majority =
+            self.join_started_at.is_some_and(|time| now >= time + MAX_UNCHECKED_JOIN_DURATION)
+                && 2 * silent_members().count() > active_members().count();
+        let probed_members = self.has_silent_majority.then(silent_members).into_iter().flatten();
+        let mut probed_members = BTreeMap::from_iter(probed_members.map(|member| (member.epoch, member)));
+        self.sources.retain(|source| {
+            probed_members.remove(&source.member.epoch).is_some() || !source.is_probe || source.is_running
+        });
+        self.sources.extend(
+            probed_members.into_values().map(|member| Source { is_probe: true, ..Source::new(member) }),
+        );
+    }
+
+    /// Returns `false` if `sender` has only blocks that it cannot offer yet, or has not announced them to a joiner.
     pub(super) fn handle_offer(&mut self, sender: Epoch, offer: &Offer) -> bool {
+        if offer.pending_count > 0
+            && self.find_index(sender).is_some_and(|index| self.sources[index].is_probe)
+        {
+            return false;
+        }
         self.answered_epochs.insert(sender);
         self.has_disk_offer |= offer.blocks.iter().any(|block| block.is_on_disk);
         let Some(source) = self.find_index(sender).map(|index| &mut self.sources[index]) else { return true };
@@ -133,10 +169,10 @@ impl Receiver {
         has_progress
     }
 
-    /// Whether more sources fail than members have answered. The fault is then probably this node's.
+    /// Whether more sources fail than members have answered, or most active members are silent. The fault is then probably this node's.
     pub(super) fn has_failed_sources(&self) -> bool {
         let failed = self.sources.iter().filter(|source| source.failure_count >= MAX_FAILURE_COUNT);
-        failed.count() > self.answered_epochs.len()
+        self.has_silent_majority || failed.count() > self.answered_epochs.len()
     }
 
     pub(super) fn has_disk_offer(&self) -> bool {
@@ -166,10 +202,11 @@ impl Receiver {
         self.running_count -= 1;
         let index = self.find_index(sender).expect("a source stays during its pull");
         let mut source = self.sources.remove(index).expect("the index is valid");
-        let is_failed = matches!(outcome, Outcome::Failed);
+        let is_failed = matches!(outcome, Outcome::Failed) && !source.is_probe;
         let delay = match outcome {
             Outcome::Complete if source.is_announced => None,
             Outcome::Complete => return false,
+            Outcome::Failed if source.is_probe => Some(source.backoff.compute_next_delay(FAILURE_DELAY)),
             Outcome::Failed if source.pending_count == 0 && source.failure_count == 0 => return false,
             Outcome::Yielded(receipt) => {
                 (source.receipt, source.backoff) = (Some(receipt), Backoff::default());
@@ -178,6 +215,9 @@ impl Receiver {
             Outcome::Postponed => Some(source.backoff.compute_next_delay(POLL_INTERVAL)),
             Outcome::Failed => {
                 source.failure_count = source.failure_count.saturating_add(1);
+                if source.failure_count >= MAX_FAILURE_COUNT {
+                    self.answered_epochs.remove(&sender);
+                }
                 Some(source.backoff.compute_next_delay(FAILURE_DELAY))
             }
         };

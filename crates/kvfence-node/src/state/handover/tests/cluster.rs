@@ -180,8 +180,6 @@ impl Cluster {
             Some(Standby) if members.all(|node| node.ring.version.member_revision >= state_revision) => {
                 self.write_state(index, Some(Transit));
             }
-            // Address checks keep a node from becoming active while most of the other members cannot reach it.
-            Some(Transit) if self.nodes[index].blocked_indexes.len() * 2 >= self.ring.members.len() => {}
             Some(Transit) if self.get_progress(index).has_failed_sources => {}
             Some(Transit)
                 if members.all(|node| node.handover.get_handed_over_revision() >= state_revision) =>

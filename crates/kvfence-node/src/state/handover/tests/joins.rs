@@ -167,6 +167,54 @@ fn second_joiner_becomes_ready_beside_a_member_that_cannot_exchange_blocks_with_
     assert!(is_ready[1], "known issue: the member waits for copies of which both joiners are the targets");
 }
 
+/// Those members cannot announce their blocks, and stop waiting for the joiner.
+#[test]
+fn joiner_that_most_members_cannot_reach_stays_unready() {
+    for (member_count, blocked_count, is_outbound_blocked) in [(3, 2, false), (3, 2, true), (20, 11, true)] {
+        let mut cluster = Cluster::with_blocks(member_count);
+        let joiner = cluster.add_node();
+        cluster.nodes[joiner].blocked_indexes = 0..blocked_count;
+        if is_outbound_blocked {
+            cluster.nodes[..blocked_count]
+                .iter_mut()
+                .for_each(|node| node.blocked_indexes = joiner..joiner + 1);
+        }
+        cluster.run_for(120 * SECOND);
+        assert!(!cluster.is_ready(joiner), "ready without {blocked_count} of {member_count} members");
+        cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 0..0);
+        cluster.run_for(4 * SECOND);
+        assert!(cluster.is_ready(joiner) && cluster.count_owned_blocks() == BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn joiner_that_is_cut_off_after_the_first_offers_stays_unready() {
+    let mut cluster = Cluster::with_blocks(2);
+    let joiner = cluster.add_node();
+    cluster.write_state(joiner, Some(Transit));
+    cluster.read_rings();
+    (0..joiner).for_each(|index| cluster.run_exchange(index, cluster.poll_node(index).remove(0)));
+    for mut pull in cluster.poll_node(joiner) {
+        assert!(cluster.run_request(joiner, &mut pull));
+        pull.finish(cluster.now);
+    }
+    cluster.nodes[joiner].is_silent = true;
+    cluster.run_for(120 * SECOND);
+    assert!(!cluster.is_ready(joiner));
+}
+
+/// The members without blocks announce nothing, so the joiner has to ask them.
+#[test]
+fn joiner_becomes_ready_beside_a_silent_member_although_the_others_have_no_blocks() {
+    let mut cluster = Cluster::new(5);
+    let numbers = (0..BLOCK_COUNT as u64).filter(|&number| cluster.list_targets(number)[0] == 0);
+    numbers.for_each(|number| cluster.put_block(0, number));
+    cluster.nodes[0].is_silent = true;
+    let joiner = cluster.add_node();
+    cluster.run_for(32 * SECOND);
+    assert!(cluster.is_ready(joiner));
+}
+
 /// With two joiners, the member is no target of some of its copies.
 #[test]
 fn joiners_become_ready_beside_a_member_that_cannot_exchange_blocks_with_one_of_them_and_hide_no_block() {
