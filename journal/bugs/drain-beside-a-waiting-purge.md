@@ -1,9 +1,13 @@
-# A drain loses blocks beside two members without the store while a purge waits (open)
+# A waiting purge of another tenant made a drain lose blocks
 
-**Found by** an independent tester (a model). With a waiting purge of another tenant, drains in rings of 4 and 5 lost 27 and 12 of 300 blocks. Beside one such member they lost none.
+**Found by** an independent tester (a model). Two of four members served without the store, so a purge waited for them. A [drain](drain-beside-old-rings.md) then lost 27 of 300 blocks, and took 51 s.
 
-**Cause.** A receiver postpones each offer whose last purge it has not applied, and learns of purges only from the store. Some blocks have two such targets.
+**Cause.** An offer named the sender's last applied purge. A receiver that does not know that position postpones the offer, because it may be from another history of the store.
 
-**Why it is open.** That wait is part of the argument that a move cannot undo a purge. A fix must change that argument, and has not been tried.
+**Fix.** An overdue drain names the last complete purge, which each member has applied, unless a later one covers a block of the offer. Purges stay exact: the sender has applied that purge too, and the receiver still refuses
+each block that any later purge of its own covers. No message changed, and receivers of 0.4.0 need nothing new.
 
-**Test.** `drain_keeps_its_blocks_beside_two_members_that_lack_a_purge_of_other_blocks` is expected to fail.
+**Still open.** A block that was stored after the waiting purge, in its scope, needs the newer position: with the older one, a receiver that has the purge would refuse it. Its whole offer waits as before, and so do the later ones to that receiver.
+
+**Tests.** `drain_keeps_its_blocks_beside_two_members_that_lack_a_purge_of_other_blocks` and
+`overdue_drain_passes_a_waiting_purge_only_with_blocks_that_no_purge_covers`. `overdue_drain_moves_a_block_from_after_a_waiting_purge_of_its_scope` is an expected failure.

@@ -231,6 +231,13 @@ impl PurgeHistory {
             .then(|| self.find_last_purge(namespace).position.sequence > position.sequence)
     }
 
+    /// Returns the last retained purge through `sequence` that is complete, so that each member has applied it.
+    pub fn find_last_complete_position(&self, sequence: u64) -> Option<PurgePosition> {
+        let mut purges = self.purges.iter().rev().map(|(times, _)| times);
+        let last = purges.find(|times| times.completion.is_some() && times.position.sequence <= sequence);
+        Some(last.map_or(self.last_dropped, |times| times.position)).filter(|last| last.sequence <= sequence)
+    }
+
     /// Whether this history has the purge at `position`, and every later one.
     pub fn contains_position(&self, position: PurgePosition) -> bool {
         self.get_purge(position.sequence).map_or(self.last_dropped, |(times, _)| times.position) == position

@@ -430,6 +430,12 @@ impl Sender {
                 break;
             }
         }
+        if self.rerouting.is_overdue {
+            // A receiver without the store cannot place a purge that still waits for it.
+            let namespaces = offer.blocks.iter().map(|block| &block.namespace);
+            offer.last_purge =
+                store.find_complete_purge(offer.last_purge, namespaces).unwrap_or(offer.last_purge);
+        }
         destination.offer = Some(OpenOffer { id: offer.id, entries, disk_queue, created_at: now });
         offer.pending_count = destination.count_pending_blocks();
         if offer.pending_count == 0 {

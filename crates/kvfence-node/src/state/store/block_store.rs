@@ -237,6 +237,19 @@ impl BlockStore {
         self.purge_history.read().is_purged_after(position, namespace).filter(|_| is_applied)
     }
 
+    /// Returns the last complete purge through `applied`, unless a later one covers one of `namespaces`.
+    pub(crate) fn find_complete_purge<'a>(
+        &self,
+        applied: PurgePosition,
+        mut namespaces: impl Iterator<Item = &'a Namespace>,
+    ) -> Option<PurgePosition> {
+        let history = self.purge_history.read();
+        history.find_last_complete_position(applied.sequence).filter(|&position| {
+            history.contains_position(applied)
+                && namespaces.all(|namespace| history.is_purged_after(position, namespace) == Some(false))
+        })
+    }
+
     /// Returns the highest age among the key's block and its open reservations, without those that have expired.
     pub fn find_age(&self, namespace: &Namespace, key: &BlockKey, now: Timestamp) -> Option<Duration> {
         let name = self.create_name(namespace, key);

@@ -229,6 +229,13 @@ impl Cluster {
         store.apply_purge(position, &scope)
     }
 
+    /// Lets the node read that all of its purges are complete.
+    pub fn complete_purges(&mut self, index: usize) {
+        let TestNode { store, purge_history, .. } = &mut self.nodes[index];
+        purge_history.record_completion(purge_history.get_last_position().sequence, 0, self.now);
+        store.set_purge_history(Arc::new(purge_history.clone()));
+    }
+
     pub fn create_batch(&self, index: usize, numbers: Range<u64>) -> Batch {
         let (epoch, namespace) = (self.get_epoch(index), self.namespace.clone());
         Batch {

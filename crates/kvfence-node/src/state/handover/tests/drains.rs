@@ -212,14 +212,13 @@ fn each_run_has_a_target_while_two_nodes_drain_in_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn drain_keeps_its_blocks_beside_two_members_that_lack_a_purge_of_other_blocks() {
     let mut cluster = Cluster::with_blocks(4);
     (2..4).for_each(|index| cluster.nodes[index].is_cut_off = true);
     (0..2).for_each(|index| assert_eq!(cluster.apply_purge(index, 1, Some("another version")), 0));
     cluster.start_drain(0);
     finish_drain(&mut cluster, 0);
-    assert_eq!(cluster.count_hits(&[0]), BLOCK_COUNT, "known issue: both targets postpone the offers");
+    assert_eq!(cluster.count_hits(&[0]), BLOCK_COUNT);
 }
 
 #[test]

@@ -91,6 +91,49 @@ fn receiver_refuses_a_block_whose_sender_may_have_missed_a_purge() {
     }
 }
 
+/// Both nodes have applied a complete purge of the block's scope before its store. Each then applies one more at most.
+#[test]
+fn overdue_drain_passes_a_waiting_purge_only_with_blocks_that_no_purge_covers() {
+    for (sender_purge, receiver_purge, expected_counts) in [
+        (Some((2, Some("other"))), None, (1, 0)),
+        // The block is from after the purge, and a receiver that has applied it must take the block.
+        (Some((2, None)), Some((2, None)), (1, 0)),
+        (Some((2, None)), None, (0, 1)),
+        // The receiver's purge is from another history of the membership store.
+        (Some((2, Some("other"))), Some((3, None)), (0, 0)),
+        (None, Some((2, None)), (0, 0)),
+    ] {
+        let (mut cluster, pull) = start_pull();
+        for (index, purge) in [(SENDER, sender_purge), (RECEIVER, receiver_purge)] {
+            cluster.apply_purge(index, 1, None);
+            cluster.complete_purges(index);
+            purge.inspect(|&(nonce, model_version)| _ = cluster.apply_purge(index, nonce, model_version));
+        }
+        cluster.put_block(SENDER, 0);
+        cluster.nodes[SENDER].handover.set_drain_overdue(None);
+        cluster.poll_node(SENDER);
+        cluster.run_exchange(RECEIVER, pull);
+        let counts = (cluster.count_blocks(RECEIVER), cluster.get_progress(SENDER).outgoing_count);
+        assert_eq!(counts, expected_counts, "{sender_purge:?}, {receiver_purge:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn overdue_drain_moves_a_block_from_after_a_waiting_purge_of_its_scope() {
+    let (mut cluster, pull) = start_pull();
+    cluster.apply_purge(SENDER, 1, None);
+    cluster.put_block(SENDER, 0);
+    cluster.nodes[SENDER].handover.set_drain_overdue(None);
+    cluster.poll_node(SENDER);
+    cluster.run_exchange(RECEIVER, pull);
+    assert_eq!(
+        cluster.count_blocks(RECEIVER),
+        1,
+        "known issue: the offer waits until the receiver has the purge"
+    );
+}
+
 #[test]
 fn age_includes_the_time_that_the_offer_was_on_its_way() {
     let (mut cluster, mut pull) = start_pull();
