@@ -14,6 +14,9 @@ Acknowledged payload now counts as progress, so a slow link that drains the sock
 **What failed.** Giving up after 800 ms also within a running store left 36 of its 127 blocks `unknown`, because a call commits a block on no second node. A store with time left therefore waits
 (`store_with_time_left_outlasts_a_pause_within_its_upload`).
 
+An independent tester (a model) then found that a store with 10 s ended as `node_stalled` in a pause of the only node, or of the client's own link. A stall helps a store only if a substitute answers,
+so it now needs a reply from another node (`store_outlasts_a_cutoff_of_its_own_host`, `store_outlasts_a_pause_of_the_only_node`). A store still fails after the stall timeout if exactly its targets are silent.
+
 ## A late node still delays stores with a maximum age
 
 **Open.** A writer asks every candidate for the ages of its copies, also one that it avoids as late, and its commit waits for that answer or for `stall_timeout`.

@@ -198,6 +198,23 @@ fn pause_within_an_upload_delays_only_that_store() {
 }
 
 #[test]
+fn store_outlasts_a_cutoff_of_its_own_host() {
+    let mut fixture = Fixture::start();
+    let client_host = fixture.cluster.hosts[7] + 1;
+    fixture.cluster.world.inject_fault(Fault::Isolate(vec![client_host], 1500 * MILLISECOND));
+    fixture.start_call(Store, derive_keys(1, BLOCK_COUNT), LONG_TIMEOUT);
+    assert_eq!(fixture.wait_for_call().successful_blocks, BLOCK_COUNT);
+}
+
+#[test]
+fn store_outlasts_a_pause_of_the_only_node() {
+    let mut fixture = Fixture::start_with(Settings::new(1));
+    fixture.pause_node(1500 * MILLISECOND);
+    fixture.start_call(Store, derive_keys(1, BLOCK_COUNT), LONG_TIMEOUT);
+    assert_eq!(fixture.wait_for_call().successful_blocks, BLOCK_COUNT);
+}
+
+#[test]
 fn store_with_time_left_outlasts_a_pause_within_its_upload() {
     let mut fixture = Fixture::start();
     pause_node_in_store(&mut fixture, LONG_TIMEOUT, MILLISECOND, 1500 * MILLISECOND);

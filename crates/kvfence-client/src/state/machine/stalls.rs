@@ -30,6 +30,10 @@ impl State {
         if silence.node_duration < self.context.health.compute_stall_timeout(min_round_trip, now) {
             return false;
         }
+        // While no node answers, a store has no substitute, and would fail although it has time.
+        if !silence.may_stall && silence.client_duration >= timeout * 3 / 4 {
+            return false;
+        }
         self.context.health.record_stall(node, now);
         if self.context.pool.record_stall(node) {
             self.context.update_breaker(node, |breaker| breaker.handle_lost_ping(now));
@@ -44,6 +48,7 @@ impl State {
     /// ended, the next one need not wait too. A proxy can still be passing that payload on, so the longest timeout applies.
     fn may_stall(&self, silence: &Silence) -> bool {
         silence.may_stall
+            || silence.awaits_reserve
             || silence.node_duration >= self.context.settings.get_max_stall_timeout()
                 && self
                     .context

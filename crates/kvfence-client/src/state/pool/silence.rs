@@ -26,8 +26,10 @@ pub(in crate::state) struct Silence {
     /// The time without progress on any connection to the node, and on any connection at all.
     pub(in crate::state) node_duration: Duration,
     pub(in crate::state) client_duration: Duration,
-    /// Whether the stall timeout applies to what it waits for: a read, or a reserve that follows no payload.
+    /// Whether the stall timeout applies to what it waits for, such as a read.
     pub(in crate::state) may_stall: bool,
+    /// Whether it waits for a reserve that follows no payload.
+    pub(in crate::state) awaits_reserve: bool,
     pub(in crate::state) is_connecting: bool,
 }
 
@@ -131,10 +133,9 @@ impl ConnectionPool {
             node: node_id,
             node_duration: TICK * connection.node_silence.tick_count,
             client_duration: TICK * connection.client_silence.tick_count,
-            may_stall: is_dead && !connection.has_stalled
-                || connection.table.has_request(Pending::is_read)
-                || connection.table.upload_bytes() > 0
-                    && !self.iter_tables(node_id).any(RequestTable::has_payload),
+            may_stall: is_dead && !connection.has_stalled || connection.table.has_request(Pending::is_read),
+            awaits_reserve: connection.table.upload_bytes() > 0
+                && !self.iter_tables(node_id).any(RequestTable::has_payload),
             is_connecting: phase == Phase::Connecting,
         };
         if is_dead {
