@@ -19,7 +19,7 @@ A first version returned at the first fatal error, so the other drives' threads 
 
 The index has one import, which left out the records of a closed drive. It now gives that drive the records of a file that no other drive has, at its old index if possible. They are in the same state as those of a failed drive:
 purges and ages apply, and nothing reads them. So the conditions of an import, and its model, are unchanged. The drive comes into use with them if its file has the checkpoint's id.
-They are removed if another file opens, after `--restart-timeout`, or by the next restart, which answers the objection under Options.
+They are removed if another file opens, or after `--restart-timeout`, which answers the objection under Options. [Three further cases](late-drive-lost-its-blocks.md) followed.
 
 - **Tests.** `drive_that_is_mounted_after_the_start_keeps_its_blocks`, and `state/tests/files.rs` of `kvfence-disk`.
 - **Cost.** For `--restart-timeout` after a start, a dead drive's blocks are `disk_failed` instead of `not_found`, keep their index memory, and hold a drain or a join like those of any failed drive.

@@ -12,8 +12,25 @@ use crate::layout::{SECTOR_BYTES, compute_record_bytes};
 use crate::state::{DiskState, RecordSnapshot, STALL_TIMEOUT};
 
 /// Gives the records of each drive to the one that has their file now. The first file has not moved, because the checkpoint
-/// is beside it. It reads only files that have the size of another one, and stops at a read that stalls.
+/// is beside it. Records whose file remains uncertain beside a closed or new one are removed, because they would take a
+/// healthy drive out of use.
 pub(super) fn restore_file_order(state: &mut DiskState, devices: &[Arc<dyn Device>]) {
+    let unmatched_indexes = match_files(state, devices);
+    let layouts = &state.get_config().drives;
+    let is_uncertain = |&index: &usize| {
+        let mut others = unmatched_indexes.iter().copied().filter(|&other| other != index);
+        others.any(|other| {
+            layouts[other] == layouts[index]
+                && (state.is_awaiting_file(index) || state.is_awaiting_file(other))
+        })
+    };
+    let uncertain_indexes = Vec::from_iter(unmatched_indexes.iter().copied().filter(is_uncertain));
+    state.discard_imported_records(&uncertain_indexes);
+}
+
+/// Moves records to the file in which they verify, and returns the drives that it has found none for. It considers only files
+/// that have the size of another one, and stops at a read that stalls.
+fn match_files(state: &mut DiskState, devices: &[Arc<dyn Device>]) -> Vec<usize> {
     let layouts = state.get_config().drives.clone();
     let mut unmatched_indexes = Vec::from_iter(1..devices.len());
     unmatched_indexes
@@ -23,13 +40,15 @@ pub(super) fn restore_file_order(state: &mut DiskState, devices: &[Arc<dyn Devic
         while unmatched_indexes.contains(&index)
             && let Some((block_bytes, record)) = state.export_oldest_record(index)
         {
-            let candidates =
-                unmatched_indexes.iter().copied().filter(|&other| layouts[other] == layouts[index]);
+            let candidates = unmatched_indexes
+                .iter()
+                .copied()
+                .filter(|&other| layouts[other] == layouts[index] && !state.is_awaiting_file(other));
             let mut results =
                 candidates.map(|other| (other, verify_record(&devices[other], block_bytes, &record)));
             let file_index = match results.find(|&(_, result)| result != Some(false)) {
                 Some((file_index, Some(_))) => file_index,
-                Some((_, None)) => return,
+                Some((_, None)) => return unmatched_indexes,
                 None => break,
             };
             unmatched_indexes.retain(|&other| other != file_index);
@@ -43,6 +62,7 @@ pub(super) fn restore_file_order(state: &mut DiskState, devices: &[Arc<dyn Devic
             }
         }
     }
+    unmatched_indexes
 }
 
 /// Returns whether `device` has `record`, or `None` if that stays unknown. A read that hangs keeps no key.

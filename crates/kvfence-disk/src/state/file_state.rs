@@ -27,8 +27,9 @@ pub enum FileState {
 /// The file whose records a closed drive has imported.
 #[derive(Clone, Copy)]
 pub(super) enum AwaitedFile {
-    /// The first check of the health sets the deadline, and the import counts the blocks.
-    Expected { id: FileId, deadline: Option<Timestamp>, block_count: u64 },
+    /// The first check of the health sets the deadline, and the import counts the blocks. A checkpoint of release 0.4.0
+    /// has no `id`, so any file that is not new matches.
+    Expected { id: Option<FileId>, deadline: Option<Timestamp>, block_count: u64 },
     /// Another file has opened, or none in time. The maintenance removes the records.
     Missing,
 }

@@ -18,15 +18,53 @@ impl DiskState {
 
     /// Records the state of a drive's file. An open file stays open.
     pub fn set_file_state(&mut self, drive_index: usize, file_state: FileState) {
+        self.correct_awaiting_drive(drive_index, file_state);
         let drive = &mut self.drives[drive_index];
-        if let (Some(AwaitedFile::Expected { id, block_count, .. }), Some(_)) =
+        if let (Some(AwaitedFile::Expected { id, block_count, .. }), Some(opened_id)) =
             (drive.monitor.awaited_file, file_state.get_id())
         {
-            let is_expected = file_state == FileState::Open { id, is_new: false };
+            let is_expected = file_state == FileState::Open { id: id.unwrap_or(opened_id), is_new: false };
             drive.monitor.awaited_file = (!is_expected).then_some(AwaitedFile::Missing);
             self.late_record_count += if is_expected { block_count } else { 0 };
         }
         drive.monitor.set_file_state(file_state);
+    }
+
+    /// Moves the records of a file that opens at `drive_index` there, if the import has given them to another closed drive.
+    fn correct_awaiting_drive(&mut self, drive_index: usize, file_state: FileState) {
+        let (FileState::Closed, FileState::Open { id, is_new: false }) =
+            (self.get_file_state(drive_index), file_state)
+        else {
+            return;
+        };
+        let is_awaiting = |index: usize| {
+            self.drives[index].monitor.get_awaited_id() == Some(id)
+                && self.config.drives[index] == self.config.drives[drive_index]
+        };
+        if !is_awaiting(drive_index)
+            && let Some(other_index) = (0..self.drives.len()).find(|&index| is_awaiting(index))
+        {
+            self.swap_records(drive_index, other_index);
+            let [left, right] =
+                self.drives.get_disjoint_mut([drive_index, other_index]).expect("the drives differ");
+            std::mem::swap(&mut left.monitor.awaited_file, &mut right.monitor.awaited_file);
+        }
+    }
+
+    /// Whether a drive has imported records that may not be those of its file, because that is closed or new.
+    pub(crate) fn is_awaiting_file(&self, drive_index: usize) -> bool {
+        self.drives[drive_index].monitor.awaited_file.is_some()
+    }
+
+    /// Removes the records of `drive_indexes`, and those that new files have imported, directly after an import.
+    pub(crate) fn discard_imported_records(&mut self, drive_indexes: &[usize]) {
+        for &index in drive_indexes {
+            self.drives[index].monitor.awaited_file = Some(AwaitedFile::Missing);
+        }
+        // Like the records that an import leaves out, these do not count as lost copies.
+        let lost_copy_count = self.lost_copy_count;
+        while self.remove_record_of_missing_file() {}
+        self.lost_copy_count = lost_copy_count;
     }
 
     /// Returns the number of imported records whose files have opened since the last call.
@@ -81,13 +119,13 @@ impl DiskState {
         true
     }
 
-    /// Exchanges the records of two drives with the same layout, directly after an import. It visits each entry.
+    /// Exchanges the records of two drives with the same layout that have had no I/O since the import. It visits each entry.
     pub(crate) fn swap_records(&mut self, left_index: usize, right_index: usize) {
         let [left, right] =
             self.drives.get_disjoint_mut([left_index, right_index]).expect("the drives differ");
         std::mem::swap(&mut left.log, &mut right.log);
         for slot in 0..self.index.count_slots() as u32 {
-            match self.index.is_slot_live(slot).then(|| &mut self.index.get_mut(slot).drive_index) {
+            match self.index.has_record(slot).then(|| &mut self.index.get_mut(slot).drive_index) {
                 Some(index) if usize::from(*index) == left_index => *index = right_index as u8,
                 Some(index) if usize::from(*index) == right_index => *index = left_index as u8,
                 _ => {}
@@ -100,11 +138,14 @@ impl DiskState {
         (0..self.drives.len()).for_each(|index| self.set_file_state(index, other.get_file_state(index)));
     }
 
-    /// No later import matches the records of a file that has not opened.
+    /// Returns the id of the file that has each drive's records. No later import matches those of a missing file.
     pub(crate) fn list_file_ids(&self) -> Vec<Option<FileId>> {
         let monitors = self.drives.iter().map(|drive| &drive.monitor);
         monitors
-            .map(|monitor| monitor.file_state.get_id().filter(|_| monitor.awaited_file.is_none()))
+            .map(|monitor| match monitor.awaited_file {
+                Some(_) => monitor.get_awaited_id(),
+                None => monitor.file_state.get_id(),
+            })
             .collect()
     }
 
@@ -133,12 +174,26 @@ impl DiskState {
     }
 
     /// Gives each file of a checkpoint that `indexes` has not matched to a closed drive of its size, if possible at its old index.
+    /// Without `saved_ids`, a closed or new file after the first gets the records at its index, which may be another file's.
     pub(crate) fn assign_closed_drives(
         &mut self,
         logs: &[LogSnapshot],
         saved_ids: &[Option<FileId>],
         indexes: &mut [Option<usize>],
     ) {
+        if saved_ids.iter().all(Option::is_none) && logs.len() == self.drives.len() {
+            for (index, drive) in self.drives.iter_mut().enumerate().skip(1) {
+                if indexes[index].is_none() && drive.log.layout == logs[index].layout {
+                    indexes[index] = Some(index);
+                    drive.monitor.awaited_file = Some(match drive.monitor.file_state {
+                        FileState::Closed => {
+                            AwaitedFile::Expected { id: None, deadline: None, block_count: 0 }
+                        }
+                        _ => AwaitedFile::Missing,
+                    });
+                }
+            }
+        }
         for is_same_index in [true, false] {
             for (saved_index, ((log, saved_id), assigned_index)) in
                 logs.iter().zip(saved_ids).zip(&mut *indexes).enumerate()
@@ -152,7 +207,7 @@ impl DiskState {
                 });
                 if let Some(index) = *assigned_index {
                     self.drives[index].monitor.awaited_file =
-                        Some(AwaitedFile::Expected { id, deadline: None, block_count: 0 });
+                        Some(AwaitedFile::Expected { id: Some(id), deadline: None, block_count: 0 });
                 }
             }
         }

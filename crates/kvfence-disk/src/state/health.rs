@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use serde::Serialize;
 
-use super::file_state::{AwaitedFile, FileState};
+use super::file_state::{AwaitedFile, FileId, FileState};
 
 /// A drive is stalled while one of its calls has lasted this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,6 +56,10 @@ impl HealthMonitor {
     pub(super) fn set_file_state(&mut self, file_state: FileState) {
         self.file_state = file_state;
         self.update(Timestamp::ZERO);
+    }
+
+    pub(super) fn get_awaited_id(&self) -> Option<FileId> {
+        if let Some(AwaitedFile::Expected { id, .. }) = self.awaited_file { id } else { None }
     }
 
     pub(super) fn begin_call(&mut self, now: Timestamp) -> Call {

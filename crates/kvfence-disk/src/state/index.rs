@@ -235,6 +235,11 @@ impl Index {
         self.entries.contains(slot as usize) && !self.get_partition(slot).is_purged
     }
 
+    /// Whether `slot` has an entry in a segment, purged or not.
+    pub(super) fn has_record(&self, slot: u32) -> bool {
+        self.entries.get(slot as usize).is_some_and(|entry| entry.stage != Stage::Queued)
+    }
+
     pub(super) fn set_evicted(&mut self, slot: u32, is_evicted: bool) {
         self.update_entry(slot, |entry| entry.is_evicted = is_evicted);
     }

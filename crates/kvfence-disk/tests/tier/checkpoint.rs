@@ -9,7 +9,7 @@ use kvfence_core::time::Timestamp;
 use kvfence_disk::block::{AgeOrigin, BlockInfo};
 use kvfence_disk::io::checkpoint::{CheckpointError, ImportedIndex, MAX_CONTEXT_BYTES, write_checkpoint};
 use kvfence_disk::io::{Device, create_state};
-use kvfence_disk::state::{Config, DiskState, Offer, ReadFailure};
+use kvfence_disk::state::{Config, DiskState, DriveHealth, FileId, FileState, Offer, ReadFailure};
 
 use crate::device::{Fault, Operation};
 use crate::fixture::*;
@@ -212,4 +212,75 @@ fn checkpoint_without_file_ids_finds_its_reordered_files() {
         imported.into_state()
     });
     blocks.iter().for_each(|block| fixture.read_block(block).unwrap());
+}
+
+const OLD_FILE: FileState = FileState::Open { id: FileId(1), is_new: false };
+const NEW_FILE: FileState = FileState::Open { id: FileId(2), is_new: true };
+
+/// Imports a checkpoint without ids of three files, of which the later two have `file_states`, and then opens the closed ones.
+/// Checks that every drive is healthy and every record verifies. Returns whether each old file has kept all of its blocks.
+fn upgrade_with_files(is_swapped: bool, file_states: [FileState; 2]) -> [bool; 3] {
+    let config = create_config(8, 8 * BLOCK_BYTES);
+    let (key, log_bytes) = (RestartKey([1; 32].into()), config.drives[0].count_bytes());
+    let fixture = Fixture::new(Config { drives: config.drives.repeat(3), ..config });
+    let blocks = fixture.store_blocks(0..36);
+    let find_drive = |block: &Block| fixture.tier.lock().probe(block.name(), Default::default()).unwrap();
+    let old_indexes = Vec::from_iter(blocks.iter().map(|block| find_drive(block).drive_index));
+    let mut state = fixture.create_empty_state();
+    (1..).zip(file_states).for_each(|(index, file_state)| state.set_file_state(index, file_state));
+    let mut imported = import_index(&export_index(&fixture, &key), &key, state).unwrap();
+    let fixture = fixture.restart_with(|path| {
+        for (source, target) in [("1", "0"), ("2", "1"), ("0", "2")].into_iter().filter(|_| is_swapped) {
+            std::fs::rename(path.with_extension(source), path.with_extension(target)).unwrap();
+        }
+        for (name, _) in ["1", "2"].into_iter().zip(file_states).filter(|&(_, state)| state == NEW_FILE) {
+            std::fs::remove_file(path.with_extension(name)).unwrap();
+        }
+        let open_file =
+            |name| Arc::new(open_when_unlocked(&path.with_extension(name), log_bytes)) as Arc<dyn Device>;
+        imported.restore_file_order(&["", "1", "2"].map(open_file));
+        let mut state = imported.into_state();
+        for (index, _) in (1..).zip(file_states).filter(|&(_, state)| state == FileState::Closed) {
+            state.set_file_state(index, OLD_FILE);
+        }
+        state
+    });
+    let mut has_kept_blocks = [true; 3];
+    for (block, old_index) in blocks.iter().zip(old_indexes) {
+        match fixture.has_record(block) {
+            true => fixture.read_block(block).unwrap(),
+            false => has_kept_blocks[old_index] = false,
+        }
+    }
+    assert!((0..3).all(|index| fixture.tier.lock().get_drive_health(index) == DriveHealth::Healthy));
+    has_kept_blocks
+}
+
+#[test]
+fn checkpoint_without_file_ids_keeps_the_blocks_of_a_late_file() {
+    for is_swapped in [false, true] {
+        for file_states in [[FileState::Closed, OLD_FILE], [OLD_FILE, FileState::Closed]] {
+            assert_eq!(
+                upgrade_with_files(is_swapped, file_states),
+                [true; 3],
+                "{is_swapped} {file_states:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn checkpoint_without_file_ids_loses_only_the_blocks_of_a_replaced_file() {
+    for is_swapped in [false, true] {
+        assert_eq!(upgrade_with_files(is_swapped, [NEW_FILE, OLD_FILE]), [true, is_swapped, !is_swapped]);
+        assert_eq!(upgrade_with_files(is_swapped, [OLD_FILE, NEW_FILE]), [true, !is_swapped, is_swapped]);
+    }
+}
+
+/// Only a read at each late opening could tell their order.
+#[test]
+#[should_panic(expected = "the late files have lost their blocks")]
+fn checkpoint_without_file_ids_keeps_the_blocks_of_two_late_files_of_one_size() {
+    let has_kept_blocks = upgrade_with_files(true, [FileState::Closed; 2]);
+    assert!(has_kept_blocks == [true; 3], "the late files have lost their blocks");
 }

@@ -69,7 +69,7 @@ fn late_files_keep_their_records_without_those_of_a_purge() {
 }
 
 #[test]
-fn records_end_with_another_file_the_restart_timeout_or_the_next_restart() {
+fn records_end_with_another_file_or_the_restart_timeout() {
     const FILES: [FileState; 3] = [
         FileState::Open { id: FileId(0), is_new: false },
         FileState::Open { id: FileId(1), is_new: false },
@@ -82,7 +82,11 @@ fn records_end_with_another_file_the_restart_timeout_or_the_next_restart() {
             fixture.run_periodic_work();
             (fixture, 2)
         },
-        |fixture| (fixture.restart_with_files(FILES), 2),
+        |mut fixture| {
+            fixture.advance_time(DEFAULT_RESTART_TIMEOUT);
+            _ = fixture.state.check_health(fixture.now);
+            (fixture.restart_with_files(FILES), 2)
+        },
     ];
     for end_wait in end_waits {
         let mut fixture = create_filled_fixture().restart_with_files(FILES);
@@ -101,4 +105,49 @@ fn records_end_with_another_file_the_restart_timeout_or_the_next_restart() {
         fixture.store_blocks("c", 0..BLOCK_COUNT);
         assert_eq!(fixture.count_readable_blocks("c"), BLOCK_COUNT);
     }
+}
+
+#[test]
+fn late_file_keeps_its_records_through_a_second_restart() {
+    let file_states = [create_file(0), create_file(1), FileState::Closed];
+    let mut fixture = create_filled_fixture().restart_with_files(file_states);
+    fixture.state.purge("b", None);
+    let mut fixture = fixture.restart_with_files(file_states);
+    fixture.state.set_file_state(2, create_file(2));
+    assert_eq!(["a", "b"].map(|tenant| fixture.count_readable_blocks(tenant)), [BLOCK_COUNT, 0]);
+}
+
+#[test]
+fn late_files_keep_their_records_in_swapped_order() {
+    let mut fixture =
+        create_filled_fixture().restart_with_files([create_file(0), FileState::Closed, FileState::Closed]);
+    let list_drives = |fixture: &Fixture| {
+        let probe_block = |number| fixture.state.probe(Block::new("a", number).name(), NO_LIMITS).unwrap();
+        Vec::from_iter((0..BLOCK_COUNT).map(|number| probe_block(number).drive_index))
+    };
+    let expected_drives = Vec::from_iter(list_drives(&fixture).into_iter().map(|index| [0, 2, 1][index]));
+    let early_count = fixture.state.count_imported_blocks();
+    // The purged entries are still in their segments at the swap.
+    fixture.state.purge("b", None);
+    [(1, 2), (2, 1)].into_iter().for_each(|(index, id)| fixture.state.set_file_state(index, create_file(id)));
+    fixture.run_periodic_work();
+    assert_eq!(["a", "b"].map(|tenant| fixture.count_readable_blocks(tenant)), [BLOCK_COUNT, 0]);
+    assert_eq!(list_drives(&fixture), expected_drives);
+    assert_eq!(fixture.state.take_late_record_count(), 2 * BLOCK_COUNT - early_count);
+    let record_count: u64 = fixture.state.drives.iter().map(|drive| drive.log.record_count).sum();
+    assert_eq!(record_count, BLOCK_COUNT);
+    fixture.state.purge("a", None);
+    fixture.run_periodic_work();
+    assert!(fixture.state.drives.iter().all(|drive| drive.log.record_count == 0));
+}
+
+/// When the replacement opens, either file can still follow.
+#[test]
+#[should_panic(expected = "the late file has no records")]
+fn late_file_keeps_its_records_if_a_late_replacement_has_its_index() {
+    let mut fixture =
+        create_filled_fixture().restart_with_files([create_file(0), FileState::Closed, FileState::Closed]);
+    let early_count = fixture.count_readable_blocks("a");
+    [(1, 9), (2, 1)].into_iter().for_each(|(index, id)| fixture.state.set_file_state(index, create_file(id)));
+    assert!(fixture.count_readable_blocks("a") > early_count, "the late file has no records");
 }
