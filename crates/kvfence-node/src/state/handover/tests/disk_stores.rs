@@ -104,6 +104,27 @@ fn store_call_above_the_quota_loses_no_committed_block_to_a_leading_one_that_arr
     assert_eq!((committed.len(), hits), (9, Vec::from_iter(0..9)));
 }
 
+/// Stores the first `block_count` blocks of one call with its leading half last, while the drive has written none.
+fn check_store_with_late_leading_half(quota_blocks: Option<u64>, block_count: u64) {
+    let numbers = (block_count / 2..block_count).chain(0..block_count / 2);
+    let (committed, hits) = store_blocks(create_node(quota_blocks, SECOND), numbers, BLOCK_COUNT);
+    let lost_count =
+        (0..).take_while(|number| committed.contains(number)).filter(|number| !hits.contains(number)).count();
+    assert!(lost_count == 0, "{lost_count} blocks of the committed prefix were never written");
+}
+
+#[test]
+#[should_panic(expected = "blocks of the committed prefix were never written")]
+fn store_call_above_the_quota_keeps_its_committed_prefix_if_many_leading_blocks_arrive_late() {
+    check_store_with_late_leading_half(Some(32), 64);
+}
+
+#[test]
+#[should_panic(expected = "blocks of the committed prefix were never written")]
+fn store_call_above_the_memory_keeps_its_committed_prefix_if_leading_blocks_arrive_late() {
+    check_store_with_late_leading_half(None, 140);
+}
+
 #[test]
 fn write_pins_take_a_quarter_of_the_quota_until_a_write_a_purge_or_a_failure() {
     let end_pins: [fn(&mut Cluster); 3] = [
