@@ -187,3 +187,22 @@ Other machines, with two slow nodes and two slow hosts; seed 7202. 7c1b6325, 90d
 | Alone at 5,600 lookups a second: hit rate, p50 | 0.80, 163 | 0.79, 153 | 0.70, 676 |
 
 In that last row, one slow node caused over 80% of the `overloaded` in both builds.
+
+## The same 36 sizes after all changes to reads, at 000e5cb8
+
+Other machines, with one slow node; seed 7203. Release 0.4.0, 000e5cb8 and memcached ran at the same time, each with its own 1,000 lookups a second, four times for 50 s. Each run measures about 440 restores.
+
+| | 0.4.0 | 000e5cb8 | memcached |
+|---|---|---|---|
+| Hit rate | 0.799, 0.863, 0.834, 0.854 | 0.865, 0.869, 0.851, 0.862 | 0.869, 0.864, 0.863, 0.862 |
+| p50, ms; the limit is about 84 | 111, 140, 118, 139 | 154, 131, 144, 143 | 116, 111, 146, 111 |
+| p99, ms | 791, 590, 528, 565 | 713, 438, 598, 483 | 494, 430, 502, 502 |
+| p99 over memcached's | 1.60, 1.37, 1.05, 1.13 | 1.44, 1.02, 1.19, 0.96 | |
+| Restores that ended as `node_suspected`, `overloaded` or `node_stalled` | 90, 12, 74, 28: about 12% | 1, 1, 17, 0 of 2,121 traced ones: 0.9% | |
+| Alone at 5,600 lookups a second: hit rate, p50 | 0.841, 170 | 0.860, 162 | 0.789, 502 |
+| Alone, one second of 9,000 lookups from new clients: hit rate | 0.56 | 0.54 | 0.83 |
+
+**The targets of 0.5% and of memcached's p99 are missed.** 0.4.0's lower medians come with its shorter prefixes. In the last row, kvfence refused over half of the restores as `overloaded`.
+
+**What stands in the way is the size of a run beside one slow machine.** That node was the last one for 75 of the slowest 109 restores. They had 15 to 17 blocks on it and spent 300 to 390 ms on those, after waiting 40 to 140 ms for their first get there.
+memcached spreads single blocks, so a restore has about 7 on each node. With `--run-length 1`, one earlier run had a p99 of 406 ms against 705, at the cost of a request for each block.

@@ -330,3 +330,14 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [An upgrade with reordered drives took them out of use](upgrade-with-reordered-drives.md)
 - [Two changed weights cancelled in the guard's checksum](weight-checksums-cancel.md)
 - [A call with a long timeout yielded too late, or for too long](yielding-by-a-rate-estimate.md)
+- [A waiting purge of another tenant made a drain lose blocks](drain-beside-a-waiting-purge.md)
+- [A drain sent open offers twice over its own full link](drain-duplicates-offers-on-its-own-link.md)
+- [A drain in a ring of two ended the epoch of the other node](drain-ends-member-on-promises.md)
+- [A joiner that most members could not reach became ready without its share](joiner-that-most-members-cannot-reach.md)
+- [A late drive lost its blocks in three cases](late-drive-lost-its-blocks.md)
+- [After one overload, bursts that fit keep being refused](overload-state-sustains-itself.md)
+- [A drain relied on its receipts from an outage](receipts-from-an-outage-stay-final.md)
+- [A second joiner stays unready beside a member that fails for both (open)](second-joiner-beside-a-failing-member.md)
+- [One store above the memory or the quota loses committed blocks of its prefix](store-loses-its-committed-prefix.md)
+- [Two nodes that drain in one outage refuse the stores of their shared runs (open)](two-drains-in-an-outage-refuse-stores.md)
+- [An upgrade with swapped flags and a late or replaced drive kept a healthy drive out of use](upgrade-left-unverified-records.md)

@@ -112,6 +112,42 @@ fn burst_that_fits_its_timeout_is_not_refused() {
     assert!(failure_count == 0, "{failure_count} restores are refused for their wait alone");
 }
 
+/// Every 1.5 s, 16 hosts each restore 8 MiB, 20 ms apart. That takes the link 1.1 s of their 2 s. The second burst has
+/// `call_count` restores for each host. Returns the incomplete restores of the last five of 16 bursts.
+fn count_failures_in_later_bursts(call_count: usize) -> usize {
+    let workload = Workload { prompt_count: 1, prompt_blocks: (4, 4), timeout: 2 * SECOND, ..Workload::PEAK };
+    let (mut cluster, group) = start_idle_clients(1, workload);
+    let world = &mut cluster.world;
+    let keys = world.list_prompts(group).remove(0);
+    assert_eq!(world.run_call(group, Operation::Store, keys.clone()).successful_blocks, 4);
+    let groups = [(); 16].map(|()| {
+        let group = world.add_clients(1, Workload { compute_time_per_block: HOUR, ..workload });
+        world.set_load_factor(group, 0.0);
+        group
+    });
+    world.run_for(SECOND);
+    for index in 0..16 {
+        for group in groups {
+            for _ in 0..if index == 1 { call_count } else { 1 } {
+                world.start_call_with(group, (Operation::Restore, keys.clone()), workload.timeout, false);
+            }
+            world.run_for(SECOND / 50);
+        }
+        world.run_for(3 * SECOND / 2 - 16 * SECOND / 50);
+    }
+    world.run_for(SECOND);
+    let restores = groups.into_iter().flat_map(|group| world.get_records(group).iter().rev().take(5));
+    restores.filter(|record| record.successful_blocks < 4).count()
+}
+
+#[test]
+#[should_panic(expected = "restores are refused 15 s after the overload")]
+fn bursts_that_fit_their_timeout_are_not_refused_after_an_overload() {
+    assert_eq!(count_failures_in_later_bursts(1), 0);
+    let failure_count = count_failures_in_later_bursts(3);
+    assert!(failure_count == 0, "{failure_count} restores are refused 15 s after the overload");
+}
+
 /// 12 hosts ask for three times the link's rate. Returns the share of the restores that wait for their deadline.
 fn measure_deadline_share(tenant_count: usize) -> f64 {
     let names = (0..tenant_count).map(|index| (&*format!("tenant-{index}").leak(), "v1"));
