@@ -20,7 +20,7 @@ Its p99 in the first 2 s of an overload was 701 ms instead of 336, and it failed
 | Step | Rule |
 |---|---|
 | An overload begins | The get has waited for T/8. The backlog needs over T/4, and would outlast T. It has grown by T/8 since, or needs all of T, or the get has waited for 3T/4. |
-| With fewer than three hosts | Two connections must also have a new get whose client has no other one on the node. Otherwise the queue may be the windows of a few calls at their own link. |
+| With fewer than three hosts | Two connections must also have a new get whose client has no other one on the node. Otherwise the queue may be the windows of a few calls at their own link. The verdict applies [only to these hosts](bugs/slow-host-overloaded-its-node.md). |
 | It ends | No get has waited for T/8 during T/4 |
 | Without it | The node refuses only what `--link-rate` excludes, and a probe announces at most T/4 |
 | With it | The forecast applies. It also uses the host's own rate if hosts are few or the kernel shares the link, and any lower measured rate in place of `--link-rate`. It refuses a get that several tenants would delay by T/3. |

@@ -289,8 +289,7 @@ impl NodeSession {
 
     /// Returns the response with request id 0 that reports an overload to a reader, at most once for each request.
     pub fn take_overload_notice(&mut self) -> Option<Response> {
-        let is_due =
-            self.has_overload_notices && self.has_unnotified_read && self.node.scheduler().is_overloaded();
+        let is_due = self.has_overload_notices && self.has_unnotified_read && self.transfers.is_overloaded();
         self.has_unnotified_read &= !is_due && !self.transfers.is_empty();
         is_due.then(|| self.node.create_response(Reply::Overloaded))
     }

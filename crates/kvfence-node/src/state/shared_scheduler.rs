@@ -36,7 +36,7 @@ impl SharedScheduler {
         Arc::new(Self { state, link_limit: AtomicU64::new(NO_LIMIT), is_overloaded: AtomicBool::new(false) })
     }
 
-    pub(crate) fn is_overloaded(&self) -> bool {
+    fn is_overloaded(&self) -> bool {
         self.is_overloaded.load(Ordering::Acquire)
     }
 
@@ -63,6 +63,7 @@ impl SharedScheduler {
         let mut state = self.state.lock();
         let State { scheduler, wakers, latest_time } = &mut *state;
         *latest_time = now.max(*latest_time);
+        let was_node_overloaded = scheduler.is_node_overloaded();
         let result = operation(scheduler, *latest_time);
         let mut granted_wakers = SmallVec::<[Waker; 2]>::new();
         while let Some(id) = scheduler.pop_granted() {
@@ -75,7 +76,9 @@ impl SharedScheduler {
             granted_wakers.extend(wakers.iter().flatten().cloned());
             tracing::info!(bytes_per_second = scheduler.get_link_limit(), "the link's limit changed");
         }
-        if scheduler.is_overloaded() != self.is_overloaded() {
+        if scheduler.is_overloaded() != self.is_overloaded()
+            || scheduler.is_node_overloaded() != was_node_overloaded
+        {
             self.is_overloaded.store(scheduler.is_overloaded(), Ordering::Release);
             let connections = scheduler.iter_overloaded_connections();
             granted_wakers.extend(connections.filter_map(|id| wakers[id.0].clone()));
@@ -110,6 +113,11 @@ pub(crate) struct ScheduledConnection {
 }
 
 impl ScheduledConnection {
+    /// See [`Scheduler::is_connection_overloaded`]. It takes the lock only in an overload.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.shared.is_overloaded() && self.shared.state.lock().scheduler.is_connection_overloaded(self.id)
+    }
+
     /// Calls `operation` with the scheduler, this connection's id and the time. If that can issue a
     /// grant, the caller must look for one before it sleeps.
     pub(crate) fn update<T>(

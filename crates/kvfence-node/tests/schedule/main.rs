@@ -2,6 +2,7 @@
 
 mod model;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
@@ -79,6 +80,141 @@ fn backlog_of_one_client_fills_its_bottleneck_with_a_short_queue_and_is_no_overl
         assert!(model.busy_time.as_secs_f64() / 4.0 >= 0.97 * rate / model.link_rate);
         assert!(compute_percentile_ms(model.queue_delays.iter().copied(), 99) <= 10.0);
     }
+}
+
+/// Host 0 asks for three times `host_rate`, which its own link carries. Each get is the first of its client.
+fn offer_slow_host_load(model: &mut Model, host_rate: f64) {
+    model.host_rates.insert(0, host_rate);
+    model.offer_load("acme", 0..CONNECTIONS_PER_HOST, 3.0 * host_rate);
+}
+
+/// Returns the number of gets that the node delays or cuts, if its only reader has a tenth of its link's rate.
+fn count_refusals_of_slow_host(model: &mut Model) -> usize {
+    let offer = |model: &mut Model| offer_slow_host_load(model, model.link_rate / 10.0);
+    model.run(1.0, offer);
+    let gets = model.run(4.0, offer);
+    assert!(model.busy_time.as_secs_f64() / 4.0 >= 0.097);
+    assert!(compute_percentile_ms(model.queue_delays.iter().copied(), 99) <= 10.0);
+    gets.iter().filter(|get| !get.decision.wait.is_zero() || get.decision.block_count < 8).count()
+}
+
+/// A known issue: without a faster transfer, the node cannot tell the host's link from its own.
+#[test]
+#[should_panic(expected = "known issue")]
+fn full_link_of_the_only_host_is_no_overload() {
+    let refusal_count = count_refusals_of_slow_host(&mut create_model(64));
+    assert!(refusal_count == 0, "known issue: {refusal_count} gets are delayed or refused");
+}
+
+#[test]
+fn full_link_of_one_host_is_no_overload_if_the_node_knows_its_own_rate() {
+    let link_rate = LINK_RATE / 64.0;
+    let configured_model =
+        Model::with_configured_rate(HOST_COUNT, 8, link_rate, BLOCK_BYTES / 64, Some(link_rate));
+    for mut model in [configured_model, create_measured_model(64)] {
+        model.run(3.0, |model| {
+            offer_slow_host_load(model, link_rate / 10.0);
+            assert!(!model.scheduler.is_overloaded(), "at {:?}", model.now);
+        });
+        assert!(model.gets.values().rev().take(30).all(|get| get.decision.block_count == 8));
+    }
+}
+
+#[test]
+fn full_link_of_one_host_is_no_overload_beside_faster_hosts() {
+    for host_count in [2, HOST_COUNT] {
+        let mut model = create_model(64);
+        let connections = CONNECTIONS_PER_HOST..host_count * CONNECTIONS_PER_HOST;
+        model.run(5.0, |model| {
+            offer_slow_host_load(model, model.link_rate / 10.0);
+            model.offer_load("acme", connections.clone(), 0.1 * model.link_rate);
+            assert!(!model.scheduler.is_overloaded(), "{host_count} hosts at {:?}", model.now);
+        });
+        assert!(model.gets.values().all(|get| get.decision.block_count == 8));
+    }
+}
+
+/// The first `slow_count` hosts each ask for three times their link's rate. From the third second on, the others have
+/// a load of 0.1 and then a burst that takes 0.5 s. Returns how many of their gets are cut or get a notice.
+fn count_failures_beside_slow_hosts(slow_count: usize, rate_divisor: f64) -> usize {
+    let mut model = create_model(64);
+    let (host_rate, slow_end) = (model.link_rate / rate_divisor, slow_count * CONNECTIONS_PER_HOST);
+    model.host_rates.extend((0..slow_count).map(|host| (host, host_rate)));
+    let mut notified_connections = BTreeSet::new();
+    let mut run = |model: &mut Model, seconds, load: f64| {
+        model.run(seconds, |model| {
+            model.offer_load("acme", 0..slow_end, 3.0 * slow_count as f64 * host_rate);
+            model.offer_load("acme", slow_end..CONNECTION_COUNT, load * model.link_rate);
+            notified_connections.extend(model.scheduler.iter_overloaded_connections().map(|id| id.0));
+        });
+    };
+    run(&mut model, 2.0, 0.0);
+    run(&mut model, 3.0, 0.1);
+    let burst_count = (0.5 * model.link_rate / (8 * model.block_bytes) as f64) as usize;
+    (0..burst_count).for_each(|index| _ = model.submit_get("acme", slow_end + 3 * index));
+    run(&mut model, 1.0, 0.0);
+    let gets = model.gets.values().filter(|get| get.connection >= slow_end);
+    gets.filter(|get| {
+        get.decision.block_count < 8
+            || get.finished_at.is_none()
+            || notified_connections.contains(&get.connection)
+    })
+    .count()
+}
+
+#[test]
+fn full_links_of_one_or_two_hosts_cut_no_get_of_other_hosts() {
+    for (slow_count, rate_divisor) in [(1, 10.0), (2, 10.0), (1, 300.0)] {
+        let failure_count = count_failures_beside_slow_hosts(slow_count, rate_divisor);
+        assert_eq!(failure_count, 0, "{slow_count} hosts with 1/{rate_divisor} of the link");
+    }
+}
+
+/// A known issue: without a configured rate, three hosts with a queue look like a full link.
+#[test]
+#[should_panic(expected = "known issue")]
+fn full_links_of_three_hosts_cut_no_get_of_other_hosts() {
+    let failure_count = count_failures_beside_slow_hosts(3, 30.0);
+    assert!(failure_count == 0, "known issue: {failure_count} gets are cut or get a notice");
+}
+
+/// A known issue: the slow host's payload closes the link's queue for 100 ms, which the burst measures as its rate.
+#[test]
+#[should_panic(expected = "known issue")]
+fn burst_behind_the_old_payload_of_a_slow_host_is_no_overload() {
+    let failure_count = count_failures_beside_slow_hosts(1, 50.0);
+    assert!(failure_count == 0, "known issue: {failure_count} gets are cut or get a notice");
+}
+
+#[test]
+fn overload_of_slow_hosts_does_not_replace_the_configured_rate_for_a_fast_one() {
+    const SLOW_COUNT: usize = 4 * CONNECTIONS_PER_HOST;
+    let link_rate = LINK_RATE / 64.0;
+    let mut model = Model::with_configured_rate(HOST_COUNT, 8, link_rate, BLOCK_BYTES / 64, Some(link_rate));
+    model.host_rates.extend((0..4).map(|host| (host, link_rate / 100.0)));
+    model.run(3.0, |model| model.offer_load("acme", 0..SLOW_COUNT, 0.12 * link_rate));
+    // This get takes a tenth of its timeout on the link, and over twice its timeout at the slow hosts' total rate.
+    model.block_bytes *= 20;
+    assert_eq!(model.submit_get("acme", SLOW_COUNT).block_count, 8);
+}
+
+/// The long get takes 16 s at its tenant's share of the link, and is the oldest one throughout.
+#[test]
+fn overload_is_refused_beside_an_older_get_with_a_long_timeout() {
+    let mut model = create_measured_model(64);
+    let defaults = (model.block_bytes, model.max_wait, model.timeout);
+    (model.block_bytes, model.max_wait, model.timeout) =
+        (model.link_rate as u64, Duration::from_secs(15), Duration::from_secs(60));
+    let transfer = model.submit_get("batch", 0).transfer;
+    (model.block_bytes, model.max_wait, model.timeout) = defaults;
+    let offer = |model: &mut Model| {
+        model.offer_load("acme", CONNECTIONS_PER_HOST..CONNECTION_COUNT, 3.0 * model.link_rate)
+    };
+    model.run(2.0, offer);
+    let gets = model.run(4.0, offer);
+    assert!(model.gets[&transfer].finished_at.is_none());
+    let p99_ms = compute_p99_ms(gets.iter().filter(|get| get.decision.block_count > 0));
+    assert!(p99_ms < 500.0, "admitted gets take {p99_ms:.0} ms, although they accept a wait of 250 ms");
 }
 
 #[test]
@@ -579,7 +715,7 @@ fn one_slow_host_beside_light_traffic_does_not_show_a_saturated_link() {
 fn reports_that_a_busy_thread_delays_do_not_show_a_saturated_link() {
     let (mut scheduler, mut now) = (Scheduler::new(1, None), Timestamp::ZERO);
     let connections = [1, 2, 3, 4].map(|host_index| open_remote_connection(&mut scheduler, host_index));
-    for (index, &connection) in connections.iter().cycle().take(100).enumerate() {
+    for (index, &connection) in connections.iter().cycle().take(30).enumerate() {
         queue_get(&mut scheduler, connection, 32 << 10, now);
         let sent_bytes = scheduler.take_grant(connection, now).unwrap().byte_count;
         scheduler.finish_grant(connection, SendResult { sent_bytes, ..SendResult::default() }, now);

@@ -74,6 +74,8 @@ pub struct Model {
     pub block_bytes: u64,
     /// The wait that a get accepts. A client with other gets on the node sends its whole timeout.
     pub max_wait: Duration,
+    /// The timeout of a get.
+    pub timeout: Duration,
     pub gets: BTreeMap<TransferId, Get>,
     /// The link's busy time, and its queueing delay at each step.
     pub busy_time: Duration,
@@ -81,7 +83,7 @@ pub struct Model {
     pub random: StdRng,
     sockets: Vec<Socket>,
     active_connections: Vec<usize>,
-    /// The gets that were admitted although their announced wait exceeds [`Self::max_wait`].
+    /// The gets that were admitted before an overload, although their announced wait exceeds [`Self::max_wait`].
     overdue_gets: Vec<TransferId>,
     link_queue: VecDeque<(usize, u64)>,
     link_queue_bytes: u64,
@@ -127,6 +129,7 @@ impl Model {
             max_queued_bytes: u64::MAX,
             block_bytes,
             max_wait: Duration::from_millis(250),
+            timeout: Duration::from_secs(1),
             gets: BTreeMap::new(),
             busy_time: Duration::ZERO,
             queue_delays: Vec::new(),
@@ -140,22 +143,25 @@ impl Model {
         }
     }
 
-    /// Requests 8 blocks, with a timeout of 1 s.
+    /// Requests 8 blocks.
     pub fn submit_get(&mut self, tenant: &'static str, connection: usize) -> Decision {
-        let timeout = Duration::from_secs(1);
         let demand = Demand {
             tenant: Some(tenant.into()),
             block_bytes: self.block_bytes,
             block_count: 8,
             max_wait: self.max_wait,
-            timeout,
+            timeout: self.timeout,
         };
         let decision = self.scheduler.admit(ConnectionId(connection), &demand, self.now);
         let (arrived_at, remaining_bytes) = (self.now, decision.block_count as u64 * self.block_bytes);
         let get = Get { tenant, connection, arrived_at, decision, finished_at: None, remaining_bytes };
         self.gets.insert(decision.transfer, get);
-        self.overdue_gets
-            .extend((remaining_bytes > 0 && decision.wait > self.max_wait).then_some(decision.transfer));
+        if remaining_bytes > 0
+            && decision.wait > self.max_wait
+            && !self.scheduler.is_connection_overloaded(ConnectionId(connection))
+        {
+            self.overdue_gets.push(decision.transfer);
+        }
         if !self.active_connections.contains(&connection) {
             self.active_connections.push(connection);
         }
@@ -211,7 +217,11 @@ impl Model {
         if !self.scheduler.is_overloaded() {
             return;
         }
-        for transfer in std::mem::take(&mut self.overdue_gets) {
+        let (scheduler, gets) = (&self.scheduler, &self.gets);
+        let has_notice = |transfer: &mut TransferId| {
+            scheduler.is_connection_overloaded(ConnectionId(gets[transfer].connection))
+        };
+        for transfer in Vec::from_iter(self.overdue_gets.extract_if(.., has_notice)) {
             let get = self.gets.get_mut(&transfer).unwrap();
             if get.remaining_bytes == get.decision.block_count as u64 * self.block_bytes {
                 self.scheduler.cancel(ConnectionId(get.connection), transfer, 0, self.now);

@@ -190,7 +190,11 @@ impl Scheduler {
     ) -> Duration {
         self.update_overload(now);
         let wait = self.create_forecast(connection, tenant, now).estimate_time(0);
-        if self.is_overloaded() { wait } else { wait.min(timeout / OVERLOAD_WAIT_DIVISOR) }
+        if self.is_connection_overloaded(connection) {
+            wait
+        } else {
+            wait.min(timeout / OVERLOAD_WAIT_DIVISOR)
+        }
     }
 
     /// Returns the payload that the link carries before a get of `tenant` on `connection`. Unlike the wait, it needs no
@@ -224,7 +228,7 @@ impl Scheduler {
         self.update_overload(now);
         let forecast = self.create_forecast(connection, &demand.tenant, now);
         let wait = forecast.estimate_time(0);
-        let block_count = if !is_get || self.is_overloaded() {
+        let block_count = if !is_get || self.is_connection_overloaded(connection) {
             forecast.count_timely_blocks(demand)
         } else if self.configured_link_rate.is_some() {
             let link = forecast.backlogs[0];
@@ -240,7 +244,7 @@ impl Scheduler {
             let arrival = is_get.then_some(Arrival {
                 requested_at: now,
                 timeout: demand.timeout,
-                is_first_get: demand.max_wait < demand.timeout,
+                max_wait: demand.max_wait,
                 delivered_bytes: self.overload.delivered_bytes,
             });
             self.change_queues(connection, now, |flow, shares| {
@@ -312,14 +316,15 @@ impl Scheduler {
         self.backlogged.iter().map(|&connection| &self.flows[connection])
     }
 
-    /// Other traffic can take a part of the configured rate. A few slow hosts look the same, so a lower measured rate
-    /// replaces it only in an overload.
     pub(super) fn get_link_rate(&self) -> Option<f64> {
+        self.select_link_rate(self.is_overloaded())
+    }
+
+    /// Other traffic can take a part of the configured rate. A few slow hosts look the same, so a lower measured rate
+    /// replaces it only for the readers to which an overload applies.
+    pub(super) fn select_link_rate(&self, is_overloaded: bool) -> Option<f64> {
         let Some(configured) = self.configured_link_rate else { return self.link.bytes_per_second() };
-        self.link
-            .bytes_per_second()
-            .filter(|&rate| rate < configured && self.is_overloaded())
-            .or(Some(configured))
+        self.link.bytes_per_second().filter(|&rate| rate < configured && is_overloaded).or(Some(configured))
     }
 
     /// Whether the client of `flow` still takes payload. One that is cut off stalls only after its next grant, and a
@@ -330,7 +335,7 @@ impl Scheduler {
     }
 
     /// Whether the payload of `flow` waits for the route to its host, and so delays no other host.
-    fn is_limited_by_route(&self, flow: &Flow, now: Timestamp) -> bool {
+    pub(super) fn is_limited_by_route(&self, flow: &Flow, now: Timestamp) -> bool {
         self.hosts[flow.host_index].path.is_saturated(now)
     }
 
@@ -358,15 +363,15 @@ impl Scheduler {
 
     fn create_forecast(&self, connection: ConnectionId, tenant: &Tenant, now: Timestamp) -> Forecast {
         let (own_flow, share) = (&self.flows[connection], self.shares.find(tenant));
-        let mut link = Backlog::new(self.get_link_rate());
+        let is_overloaded = self.is_connection_overloaded(connection);
+        let mut link = Backlog::new(self.select_link_rate(is_overloaded));
         let mut thread = Backlog::new(self.threads[own_flow.thread_index].get_bytes_per_second());
         let is_unordered = self.do_routes_share_link(now);
         // A host without a queue of its own passes the others, whichever bottleneck they wait for.
         let is_route_limited = self.is_limited_by_route(own_flow, now);
         let shares_link = is_unordered && is_route_limited;
         // With few hosts or with shares by socket, the link's rate is unknown or is not the rate of this host.
-        let has_route =
-            self.is_overloaded() && is_route_limited && (is_unordered || self.link.lacks_demand());
+        let has_route = is_overloaded && is_route_limited && (is_unordered || self.link.lacks_demand());
         let mut route = Backlog::new(has_route.then(|| self.hosts[own_flow.host_index].path.mean_rate()));
         if [link, thread, route].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
             let silence_end = self.link_queue.find_silence_end(now);

@@ -150,6 +150,7 @@ impl Scheduler {
 
     /// Returns the candidate whose host has the latest proof that it is reachable. The oldest transfers may be those of
     /// hosts that are cut off, and each probe to one closes the link for its timeout, so each gets one before any gets more.
+    /// A probe to a host with a saturated route would wait in that route's queue.
     fn choose_probe<'a>(
         &self,
         candidates: impl Iterator<Item = &'a Candidate>,
@@ -157,7 +158,13 @@ impl Scheduler {
     ) -> Option<Choice> {
         let rank_candidate = |candidate: &&Candidate| {
             let host = &self.hosts[candidate.host_index];
-            (Reverse(host.unanswered_grant_count), host.contact_at, Reverse(candidate.transfer))
+            let has_own_queue = host.path.is_saturated(now);
+            (
+                Reverse(host.unanswered_grant_count),
+                !has_own_queue,
+                host.contact_at,
+                Reverse(candidate.transfer),
+            )
         };
         let &Candidate { share, transfer, connection, .. } = candidates
             .filter(|candidate| !self.hosts[candidate.host_index].is_same_host)

@@ -15,10 +15,17 @@ use super::types::{ConnectionId, Route, SendGrant, TransferId};
 pub(super) struct Arrival {
     pub(super) requested_at: Timestamp,
     pub(super) timeout: Duration,
-    /// Whether its client had no other get on the node.
-    pub(super) is_first_get: bool,
+    /// A quarter of its call's timeout for a first get, and otherwise `timeout`.
+    pub(super) max_wait: Duration,
     /// `Overload::delivered_bytes` at `requested_at`.
     pub(super) delivered_bytes: u64,
+}
+
+impl Arrival {
+    /// Whether its client had no other get on the node.
+    pub(super) fn is_first_get(&self) -> bool {
+        self.max_wait < self.timeout
+    }
 }
 
 pub(super) struct Transfer {

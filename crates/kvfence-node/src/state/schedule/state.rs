@@ -1,6 +1,6 @@
 //! The data of the scheduler.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
@@ -155,12 +155,24 @@ impl Scheduler {
 pub(super) struct Overload {
     /// The acknowledged payload without that of moves.
     pub(super) delivered_bytes: u64,
+    /// On the gets that wait for the link or a thread. It applies to all readers.
+    pub(super) node: Verdict,
+    /// On the gets that wait for the routes to some hosts. It applies only to these, because their own links may be the
+    /// bottleneck.
+    pub(super) routes: Verdict,
+    /// The hosts to which `routes` applies.
+    pub(super) route_hosts: BTreeSet<usize>,
+    pub(super) next_check_at: Timestamp,
+}
+
+/// Whether one part of the backlog shows an overload.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Verdict {
     pub(super) is_active: bool,
     /// The last check that found an overload, and how long that verdict lasts.
     pub(super) confirmation: (Timestamp, Duration),
     /// The backlog at the first of the consecutive checks that found an old get.
     pub(super) initial_backlog_bytes: Option<u64>,
-    pub(super) next_check_at: Timestamp,
 }
 
 /// The samples of the current interval.

@@ -105,7 +105,7 @@ pub(super) fn admit_get(
     };
     let Decision { wait, block_count, transfer } = transfers.admit(demand, now);
     // No block is read behind one that the link refuses.
-    let is_link_late = wait > max_wait && (is_move || node.scheduler().is_overloaded());
+    let is_link_late = wait > max_wait && (is_move || transfers.is_overloaded());
     let end_index =
         if may_queue && !is_link_late { indexes.get(block_count).copied().unwrap_or(u32::MAX) } else { 0 };
     disk_indexes.retain(|&index| index < end_index);

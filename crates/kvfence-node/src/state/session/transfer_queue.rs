@@ -107,6 +107,10 @@ impl TransferQueue {
         self.scheduled.update(now, |scheduler, id, now| scheduler.admit(id, &demand, now))
     }
 
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.scheduled.is_overloaded()
+    }
+
     pub(super) fn insert(&mut self, id: TransferId, request_id: u64, transfer: Transfer) {
         let memory = MemoryCharge::new(&self.memory_bytes, 2 * size_of::<Transfer>());
         self.transfers.insert(id, (request_id, transfer, memory));
