@@ -91,3 +91,33 @@ These runs, with seeds 9201 to 9203, have that change and the longer interval. T
   so 95% allows only about 1 cut restore in 80. `nearly_all_writes_succeed_at_a_tenth_above_the_capacity` is the expected failure.
 - **Nothing sheds calls when only the clients lack CPU time.** Their calls then run to the deadline, and some are late.
 - **Nodes that share a core** deliver up to 26% less than their peak at 1.5 times that load, and half of the restores run to the deadline. The cause was not isolated.
+
+## On 32 idle cores
+
+Release 0.4.0 (b35266e9) and 000e5cb8 ran alternately, three times each, **scaled down by 64**. Both had the release's load generator. Each cell has the three seeds.
+
+```sh
+kvfence-bench links --systems kvfence --no-search --workload tellwick --warmup 60s --loads 1,5.5,6.3,7,9,12,2 --seed 73411    # to 73413
+```
+
+| Load | Commit | Hit rate | Thousand hits/s | Writes that succeed | p50 in ms | p99 in ms | CPU share | Busiest link |
+|---|---|---|---|---|---|---|---|---|
+| 1 | b35266e9 | 0.847, 0.844, 0.850 | 24.7, 25.1, 25.4 | 1.000, 1.000, 1.000 | 7, 7, 7 | 27, 28, 28 | 0.20, 0.18, 0.19 | 0.24, 0.23, 0.23 |
+| 1 | 000e5cb8 | 0.847, 0.844, 0.850 | 24.7, 25.1, 25.4 | 1.000, 1.000, 1.000 | 7, 7, 7 | 26, 30, 27 | 0.20, 0.20, 0.19 | 0.24, 0.23, 0.22 |
+| 5.5 | b35266e9 | 0.642, 0.738, 0.716 | 103.9, 118.0, 115.1 | 0.240, 0.439, 0.341 | 186, 196, 193 | 635, 520, 565 | 0.95, 0.96, 0.95 | 0.87, 0.90, 0.91 |
+| 5.5 | 000e5cb8 | 0.721, 0.774, 0.693 | 116.6, 123.9, 111.4 | 0.333, 0.541, 0.338 | 242, 181, 202 | 639, 528, 676 | 0.95, 0.96, 0.96 | 0.93, 0.91, 0.90 |
+| 6.3 | b35266e9 | 0.596, 0.582, 0.608 | 111.5, 111.6, 115.1 | 0.140, 0.135, 0.155 | 178, 214, 218 | 668, 602, 643 | 0.96, 0.97, 0.96 | 0.87, 0.84, 0.89 |
+| 6.3 | 000e5cb8 | 0.686, 0.672, 0.668 | 128.4, 128.9, 126.4 | 0.232, 0.228, 0.241 | 223, 256, 244 | 795, 709, 774 | 0.95, 0.96, 0.97 | 0.93, 0.93, 0.95 |
+| 7 | b35266e9 | 0.534, 0.539, 0.437 | 110.8, 113.2, 91.8 | 0.095, 0.119, 0.114 | 232, 222, 216 | 721, 725, 815 | 0.96, 0.97, 0.96 | 0.86, 0.87, 0.82 |
+| 7 | 000e5cb8 | 0.627, 0.550, 0.596 | 130.1, 115.5, 125.2 | 0.185, 0.143, 0.177 | 252, 252, 261 | 872, 934, 827 | 0.96, 0.96, 0.96 | 0.94, 0.87, 0.92 |
+| 9 | b35266e9 | 0.393, 0.401, 0.431 | 105.7, 108.1, 115.8 | 0.038, 0.038, 0.044 | 178, 184, 186 | 696, 676, 696 | 0.97, 0.97, 0.97 | 0.86, 0.85, 0.86 |
+| 9 | 000e5cb8 | 0.485, 0.476, 0.511 | 130.6, 128.3, 137.1 | 0.061, 0.058, 0.065 | 229, 221, 232 | 791, 803, 762 | 0.96, 0.96, 0.97 | 0.95, 0.94, 0.94 |
+| 12 | b35266e9 | 0.263, 0.309, 0.256 | 93.5, 110.2, 93.2 | 0.013, 0.014, 0.010 | 120, 158, 120 | 594, 664, 598 | 0.97, 0.98, 0.97 | 0.82, 0.90, 0.79 |
+| 12 | 000e5cb8 | 0.343, 0.360, 0.337 | 122.0, 128.5, 122.4 | 0.019, 0.017, 0.014 | 171, 169, 154 | 807, 655, 717 | 0.96, 0.96, 0.97 | 0.90, 0.93, 0.92 |
+| 2 | b35266e9 | 0.864, 0.868, 0.865 | 52.0, 51.7, 54.2 | 1.000, 1.000, 1.000 | 8, 8, 8 | 32, 32, 33 | 0.32, 0.30, 0.31 | 0.38, 0.36, 0.41 |
+| 2 | 000e5cb8 | 0.863, 0.868, 0.864 | 51.9, 51.7, 54.2 | 1.000, 1.000, 1.000 | 8, 8, 8 | 31, 30, 32 | 0.33, 0.30, 0.32 | 0.35, 0.35, 0.40 |
+
+No hit was wrong, and no call was late. From load 6.3 on, the median hits a second are 13 to 31% higher than the release's, and within 7% of their peak up to load 12. The p99 of an overload is higher in 14 of 15 pairs.
+
+**The targets are missed:** 3% for the hits, and 95% of the writes. Load 5.5 already fails on this machine with both commits, so these steps do not show where the highest load is.
+The last step is no unaided recovery, because `links` runs light traffic after each failing step.
