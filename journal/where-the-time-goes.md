@@ -206,3 +206,28 @@ Other machines, with one slow node; seed 7203. Release 0.4.0, 000e5cb8 and memca
 
 **What stands in the way is the size of a run beside one slow machine.** That node was the last one for 75 of the slowest 109 restores. They had 15 to 17 blocks on it and spent 300 to 390 ms on those, after waiting 40 to 140 ms for their first get there.
 memcached spreads single blocks, so a restore has about 7 on each node. With `--run-length 1`, one earlier run had a p99 of 406 ms against 705, at the cost of a request for each block.
+
+## The main job on 148 machines, at 000e5cb8
+
+The same sizes and commands as at 7c1b6325, on other machines, with seed 7302. One connection carries 0.19 GB/s, a host 0.35, and all hosts 31 GB/s, so the limits are the same: 0.48 s for 80 blocks, and 0.77 s for 128.
+All runs of 000e5cb8 came first, then memcached's, then those of release 0.4.0. Each cell is one run. memcached was much slower than on the first machines, for a cause that was not examined, so **its rows show no ratio.**
+
+| Phase | Half | 90% | Last, or slowest 1% | Hit rate | Restores that an estimate ended | Where the time went, for the median node | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| 48 nodes start | 9.4 s | 11.0 s | 13.8 s | | | Not measured again | Not measured again |
+| Restores at 0.05 of the peak | 0.56 s | 0.96 s | 2.8 s | 0.85 | 0 of 266 | Sends for 8% of the time, 2% of its cores in kvfence | All three were on two slow hosts |
+| 0.4.0 | 0.64 s | 1.15 s | 2.1 s | 0.86 | 0 | | |
+| memcached | 0.57 s | 1.10 s | 3.1 s | 0.85 | | | |
+| At 0.15 | 0.84 s | 1.6 s | 2.4 s | 0.86 | 0 of 778 | 26%, 5% | Two slow nodes: 20 of the slowest 39, with 13 blocks in 1.5 s |
+| 0.4.0 | 0.89 s | 1.9 s | 3.1 s | 0.84 | 15 | | |
+| memcached | 1.9 s | 7.5 s | 8.0 s | 0.83 | | | |
+| At 0.25 | 1.3 s | 2.6 s | 5.9 s | 0.86 | 0 of 1,258; 6 reached their deadline | 40%, 8% | All 13 were on two hosts |
+| 0.4.0 | 1.3 s | 2.7 s | 4.3 s | 0.76 | 250 | | |
+| memcached | 4.9 s | 8.0 s | 8.0 s | 0.72 | | | |
+| At 0.35 | 1.7 s | 3.2 s | 7.0 s | 0.70 | 537 of 1,881 | 54%, 9% | 17 of 19 were on two hosts. Two nodes caused half of the `overloaded`. |
+| 0.4.0 | 1.6 s | 3.2 s | 4.8 s | 0.63 | 782 | | |
+| memcached | 8.0 s | 8.8 s | 13 s | 0.38 | | | |
+
+No hit was wrong. One call was 10 ms late: it had its outcome 3 ms after the deadline, and its task ran 57 ms later. Three hosts had no request at the lowest load.
+
+The median at the lowest load is 1.2 times its limit, and the last node gets its first get after 98 ms instead of 187. Up to a quarter of the peak, no estimate ends a restore. The price is a longer tail at high loads, because those restores now complete.

@@ -341,3 +341,5 @@ One entry for each bug, with its cause, fix and test. [The journal](../README.md
 - [One store above the memory or the quota loses committed blocks of its prefix](store-loses-its-committed-prefix.md)
 - [Two nodes that drain in one outage refuse the stores of their shared runs (open)](two-drains-in-an-outage-refuse-stores.md)
 - [An upgrade with swapped flags and a late or replaced drive kept a healthy drive out of use](upgrade-left-unverified-records.md)
+- [One get with a long timeout hid an overload](long-get-hid-an-overload.md)
+- [A host's own full link made a mostly idle node cut other hosts' reads](slow-host-overloaded-its-node.md)

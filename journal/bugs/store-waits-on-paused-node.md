@@ -15,7 +15,8 @@ Acknowledged payload now counts as progress, so a slow link that drains the sock
 (`store_with_time_left_outlasts_a_pause_within_its_upload`).
 
 An independent tester (a model) then found that a store with 10 s ended as `node_stalled` in a pause of the only node, or of the client's own link. A stall helps a store only if a substitute answers,
-so it now needs a reply from another node (`store_outlasts_a_cutoff_of_its_own_host`, `store_outlasts_a_pause_of_the_only_node`). A store still fails after the stall timeout if exactly its targets are silent.
+so it now needs a reply from another node (`store_outlasts_a_cutoff_of_its_own_host`, `store_outlasts_a_pause_of_the_only_node`). The first version looked only at the last 150 ms, and a second tester still lost 10 of 21 stores, because nodes resume one by one. Any silence of all nodes now counts until the node's own one ends
+(`store_outlasts_a_silence_of_all_nodes_that_ends_for_one_of_them_first`). A store still fails after the stall timeout if exactly its targets are silent.
 
 ## A late node still delays stores with a maximum age
 

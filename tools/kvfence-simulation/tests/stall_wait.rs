@@ -206,6 +206,18 @@ fn store_outlasts_a_cutoff_of_its_own_host() {
     assert_eq!(fixture.wait_for_call().successful_blocks, BLOCK_COUNT);
 }
 
+/// After an outage, TCP's backoff lets the connections resume at different times.
+#[test]
+fn store_outlasts_a_silence_of_all_nodes_that_ends_for_one_of_them_first() {
+    let mut fixture = Fixture::start();
+    for host in fixture.cluster.hosts.clone() {
+        let pause_ms = if host == fixture.host { 1200 } else { 1500 };
+        fixture.cluster.world.inject_fault(Fault::Pause(host, pause_ms * MILLISECOND));
+    }
+    fixture.start_call(Store, derive_keys(1, BLOCK_COUNT), LONG_TIMEOUT);
+    assert_eq!(fixture.wait_for_call().successful_blocks, BLOCK_COUNT);
+}
+
 #[test]
 fn store_outlasts_a_pause_of_the_only_node() {
     let mut fixture = Fixture::start_with(Settings::new(1));

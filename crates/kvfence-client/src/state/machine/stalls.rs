@@ -30,8 +30,11 @@ impl State {
         if silence.node_duration < self.context.health.compute_stall_timeout(min_round_trip, now) {
             return false;
         }
-        // While no node answers, a store has no substitute, and would fail although it has time.
-        if !silence.may_stall && silence.client_duration >= timeout * 3 / 4 {
+        // A store may have no substitute during a silence of all nodes, or after it, when they resume one by one.
+        // While payload waits, no ping asks another node, so an earlier silence shows nothing.
+        let shared_duration =
+            if silence.awaits_reserve { silence.max_client_duration } else { silence.client_duration };
+        if !silence.may_stall && shared_duration >= self.context.settings.stall_timeout * 3 / 4 {
             return false;
         }
         self.context.health.record_stall(node, now);

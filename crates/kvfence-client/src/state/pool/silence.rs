@@ -11,12 +11,15 @@ use crate::state::action::{Action, CallId, ConnectionId, NodeId, TICK};
 pub(super) struct SilenceCounter {
     seen_progress_count: u64,
     tick_count: u32,
+    /// The highest `tick_count` since the connection's own last progress.
+    max_tick_count: u32,
 }
 
 impl SilenceCounter {
     fn count_tick(&mut self, progress_count: u64) {
         let has_progress = std::mem::replace(&mut self.seen_progress_count, progress_count) != progress_count;
         self.tick_count = if has_progress { 0 } else { self.tick_count + 1 };
+        self.max_tick_count = self.max_tick_count.max(self.tick_count);
     }
 }
 
@@ -26,6 +29,8 @@ pub(in crate::state) struct Silence {
     /// The time without progress on any connection to the node, and on any connection at all.
     pub(in crate::state) node_duration: Duration,
     pub(in crate::state) client_duration: Duration,
+    /// The longest `client_duration` within this silence.
+    pub(in crate::state) max_client_duration: Duration,
     /// Whether the stall timeout applies to what it waits for, such as a read.
     pub(in crate::state) may_stall: bool,
     /// Whether it waits for a reserve that follows no payload.
@@ -36,6 +41,7 @@ pub(in crate::state) struct Silence {
 impl Connection {
     fn end_silence(&mut self) {
         (self.silent_ticks, self.node_silence.tick_count, self.client_silence.tick_count) = (0, 0, 0);
+        (self.node_silence.max_tick_count, self.client_silence.max_tick_count) = (0, 0);
     }
 }
 
@@ -133,6 +139,7 @@ impl ConnectionPool {
             node: node_id,
             node_duration: TICK * connection.node_silence.tick_count,
             client_duration: TICK * connection.client_silence.tick_count,
+            max_client_duration: TICK * connection.client_silence.max_tick_count,
             may_stall: is_dead && !connection.has_stalled || connection.table.has_request(Pending::is_read),
             awaits_reserve: connection.table.upload_bytes() > 0
                 && !self.iter_tables(node_id).any(RequestTable::has_payload),
