@@ -18,6 +18,9 @@ An independent tester (a model) then found that a store with 10 s ended as `node
 so it now needs a reply from another node (`store_outlasts_a_cutoff_of_its_own_host`, `store_outlasts_a_pause_of_the_only_node`). The first version looked only at the last 150 ms, and a second tester still lost 10 of 21 stores, because nodes resume one by one. Any silence of all nodes now counts until the node's own one ends
 (`store_outlasts_a_silence_of_all_nodes_that_ends_for_one_of_them_first`). A store still fails after the stall timeout if exactly its targets are silent.
 
+**Open: a client's first outage of its own link.** With the second version, the tester's script lost no store in outages of 1.2 s (6 stores). With 0.6 s, it lost the store in each client's first outage in 3 of 4 runs, and none of the 8 later ones.
+7c1b6325 lost none. The cause is not known: the simulation loses none with three nodes and outages of 0.2 to 1.45 s, so there is no expected failure. A guess is a connection that opens or begins to wait as the outage ends, and is still in TCP's backoff.
+
 ## A late node still delays stores with a maximum age
 
 **Open.** A writer asks every candidate for the ages of its copies, also one that it avoids as late, and its commit waits for that answer or for `stall_timeout`.
