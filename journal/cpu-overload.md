@@ -121,3 +121,48 @@ No hit was wrong, and no call was late. From load 6.3 on, the median hits a seco
 
 **The targets are missed:** 3% for the hits, and 95% of the writes. Load 5.5 already fails on this machine with both commits, so these steps do not show where the highest load is.
 The last step is no unaided recovery, because `links` runs light traffic after each failing step.
+
+### With a rising load
+
+The same commits on another such machine, with the seeds 73431 to 73433. No hit was wrong, and no call was late.
+
+```sh
+kvfence-bench links --systems kvfence --no-search --warmup 60s --json --workload tellwick --seed SEED --loads 4,5,5.5,5.9,6.3,6.7,7.2,9,12
+kvfence-bench links --systems kvfence --no-search --warmup 60s --json --workload tellwick --seed SEED --loads 1,5.5
+```
+
+| Load | Commit | Hit rate | Thousand hits/s | Writes that succeed | p50 in ms | p99 in ms | CPU share | Busiest link |
+|---|---|---|---|---|---|---|---|---|
+| 4 | b35266e9 | 0.855, 0.852, 0.854 | 103.2, 105.2, 102.4 | 1.000, 1.000, 1.000 | 21, 21, 22 | 58, 60, 62 | 0.81, 0.77, 0.79 | 0.81, 0.84, 0.83 |
+| 4 | 000e5cb8 | 0.856, 0.852, 0.854 | 103.2, 105.2, 102.5 | 1.000, 1.000, 1.000 | 20, 22, 22 | 55, 59, 62 | 0.75, 0.75, 0.75 | 0.81, 0.84, 0.83 |
+| 5 | b35266e9 | 0.859, 0.856, 0.860 | 126.5, 129.9, 128.2 | 1.000, 1.000, 1.000 | 31, 26, 28 | 92, 72, 75 | 0.87, 0.87, 0.87 | 0.93, 0.91, 0.92 |
+| 5 | 000e5cb8 | 0.859, 0.856, 0.860 | 126.4, 129.9, 128.2 | 1.000, 1.000, 1.000 | 27, 26, 28 | 79, 70, 76 | 0.85, 0.85, 0.85 | 0.91, 0.92, 0.92 |
+| 5.5 | b35266e9 | 0.780, 0.862, 0.862 | 128.7, 142.2, 143.7 | 0.544, 1.000, 1.000 | 150, 31, 67 | 477, 84, 208 | 0.95, 0.89, 0.95 | 0.95, 0.93, 0.97 |
+| 5.5 | 000e5cb8 | 0.862, 0.862, 0.862 | 142.3, 142.2, 143.8 | 1.000, 1.000, 1.000 | 45, 31, 41 | 139, 85, 108 | 0.92, 0.89, 0.92 | 0.97, 0.93, 0.98 |
+| 5.9 | b35266e9 | 0.795, 0.865, 0.757 | 140.8, 153.0, 133.8 | 0.585, 1.000, 0.443 | 134, 39, 165 | 401, 111, 553 | 0.94, 0.92, 0.97 | 0.93, 0.95, 0.93 |
+| 5.9 | 000e5cb8 | 0.854, 0.865, 0.843 | 151.3, 153.0, 149.0 | 0.889, 1.000, 0.899 | 92, 46, 95 | 397, 129, 440 | 0.96, 0.93, 0.96 | 0.97, 0.95, 0.97 |
+| 6.3 | b35266e9 | 0.639, 0.792, 0.702 | 120.7, 148.0, 131.9 | 0.235, 0.592, 0.305 | 208, 135, 191 | 639, 528, 586 | 0.96, 0.97, 0.97 | 0.91, 0.96, 0.90 |
+| 6.3 | 000e5cb8 | 0.767, 0.809, 0.799 | 144.8, 151.3, 150.0 | 0.515, 0.607, 0.591 | 205, 175, 205 | 606, 469, 561 | 0.97, 0.97, 0.97 | 0.97, 0.95, 0.95 |
+| 6.7 | b35266e9 | 0.666, 0.765, 0.634 | 134.3, 152.5, 127.7 | 0.201, 0.498, 0.168 | 207, 167, 233 | 598, 514, 643 | 0.96, 0.97, 0.97 | 0.91, 0.94, 0.92 |
+| 6.7 | 000e5cb8 | 0.729, 0.792, 0.750 | 145.3, 157.7, 151.1 | 0.405, 0.563, 0.512 | 266, 163, 285 | 729, 590, 856 | 0.97, 0.97, 0.98 | 0.92, 0.96, 0.97 |
+| 7.2 | b35266e9 | 0.541, 0.604, 0.623 | 119.6, 129.1, 135.8 | 0.125, 0.192, 0.160 | 223, 270, 238 | 700, 844, 700 | 0.96, 0.98, 0.97 | 0.89, 0.90, 0.92 |
+| 7.2 | 000e5cb8 | 0.665, 0.708, 0.698 | 146.2, 151.6, 152.1 | 0.249, 0.392, 0.302 | 272, 258, 315 | 831, 721, 918 | 0.97, 0.97, 0.98 | 0.93, 0.94, 0.95 |
+| 9 | b35266e9 | 0.460, 0.475, 0.504 | 122.5, 127.1, 135.7 | 0.046, 0.075, 0.054 | 201, 218, 227 | 717, 774, 717 | 0.97, 0.97, 0.98 | 0.94, 0.94, 0.91 |
+| 9 | 000e5cb8 | 0.540, 0.587, 0.578 | 145.0, 157.3, 155.5 | 0.087, 0.118, 0.113 | 250, 301, 297 | 827, 958, 1004 | 0.97, 0.97, 0.98 | 0.96, 0.97, 0.99 |
+| 12 | b35266e9 | 0.319, 0.336, 0.294 | 114.6, 121.8, 106.7 | 0.019, 0.018, 0.017 | 159, 164, 160 | 705, 709, 696 | 0.97, 0.98, 0.98 | 0.92, 0.91, 0.90 |
+| 12 | 000e5cb8 | 0.391, 0.400, 0.421 | 140.0, 144.6, 152.9 | 0.025, 0.041, 0.029 | 199, 238, 216 | 856, 991, 786 | 0.98, 0.98, 0.98 | 0.95, 0.96, 0.97 |
+
+- The highest passing step is 5, 5.9 and 5.5 for the release, and 5.5, 5.9 and 5.5 for 000e5cb8. That shows no gain in capacity.
+- At load 12, hits a second are 19, 20 and 26% below the run's peak for the release, and 7, 8 and 2% for 000e5cb8. The target of 3% is missed in two runs of three.
+- In its first failing step, 000e5cb8 accepts 0.89, 0.61 and 0.90 of the writes, 7% above its last passing step. The target of 0.95 at 1.1 times is missed.
+- From load 9, 000e5cb8's p50 and p99 are higher in every pair.
+
+The second command goes to 5.5 directly after load 1. **It fails in all six runs**, although the rising load passes 5.5 in five of six with the same machine and seeds.
+The cause is not isolated. The sudden step also follows less traffic: its host caches serve 0.53 to 0.56 of the hits, against 0.56 to 0.59.
+
+| Load | Commit | Hit rate | Thousand hits/s | Writes that succeed | p50 in ms | p99 in ms | CPU share | Busiest link |
+|---|---|---|---|---|---|---|---|---|
+| 1 | b35266e9 | 0.856, 0.849, 0.849 | 24.6, 25.7, 25.2 | 1.000, 1.000, 1.000 | 6, 6, 6 | 30, 29, 27 | 0.17, 0.17, 0.17 | 0.24, 0.21, 0.21 |
+| 1 | 000e5cb8 | 0.856, 0.849, 0.849 | 24.6, 25.7, 25.2 | 1.000, 1.000, 1.000 | 6, 6, 6 | 30, 29, 25 | 0.17, 0.17, 0.17 | 0.23, 0.22, 0.22 |
+| 5.5 | b35266e9 | 0.667, 0.745, 0.725 | 111.4, 125.0, 119.7 | 0.272, 0.446, 0.357 | 204, 195, 208 | 643, 557, 532 | 0.96, 0.97, 0.97 | 0.91, 0.95, 0.93 |
+| 5.5 | 000e5cb8 | 0.743, 0.723, 0.740 | 124.1, 121.3, 122.2 | 0.442, 0.393, 0.453 | 268, 247, 203 | 745, 639, 705 | 0.97, 0.97, 0.97 | 0.95, 0.93, 0.97 |
